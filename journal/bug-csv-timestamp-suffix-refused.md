@@ -3,6 +3,7 @@
 - Found by: an independent model tester of the clients.
 - Symptom: `2026-01-15T09:30:00Z.parquet`, the suffixes ` open` and ` EOD`, and `1/15/2026 9:30 GMT` were called ambiguous.
 - Cause: each `a` or `p` in a suffix counted as AM or PM, any two to five capitals as a zone, and each letter after a regional date as one of these.
-- Fix: AM, PM and zone names are matched as words. An abbreviation counts as a zone if it has the form of those in the tz database. A regional date may end in a name of UTC.
-- Cost: timestamps with an informal zone name, such as ` NYC`, stay text instead of being refused. A column with several different suffixes is still refused as having several formats.
-- Test: the cases with those suffixes in `tests/client/test_csv_ambiguity.py`, beside spellings of PM and of zones that are still refused.
+- Fix: a file extension stays text, and a regional date may end in a name of UTC.
+- Undone: matching AM, PM and zone names as words. Another independent model tester showed that `p. m.` with no-break spaces and PM in other languages then
+  stayed text, which gave a wrong `max`, and that labels such as `_GB` were refused. So labels such as ` open` and ` EOD` are still refused.
+- Tests: the cases with those suffixes in `tests/client/test_csv_ambiguity.py`, and an expected failure in `tests/known_issues/test_startup_issues.py`.

@@ -73,7 +73,7 @@ def run_on_csv(cloud, tmp_path, contents):
         ),
         *(
             (f"k,v\n1,2026-01-15T09:30:00{suffix}\n", [f"2026-01-15T09:30:00{suffix}"])
-            for suffix in ("+05:99", " -0560", "Z.parquet", ".zip", " open", " EOD", " NYSE", " NASDAQ", " AMZN")
+            for suffix in ("+05:99", " -0560", "Z.parquet", ".zip")
         ),
         ("k,v\n1,2026-01-15 09:30+05:59\n", ["2026-01-15T03:31:00Z"]),
         ("k,v\n1,1/15/2026 9:30 GMT\n2,1/15/2026 09:30:00 UTC\n", ["2026-01-15T09:30:00Z"] * 2),
@@ -180,6 +180,8 @@ def test_csv_column_has_an_exact_type_and_sorts_by_value(tables, tmp_path, value
                 "pm",
                 "p",
                 " p. m.",
+                "\u202fp.\u202fm.",
+                " nachm.",
                 " PM UTC",
                 " PST",
                 " pst",

@@ -3,6 +3,8 @@
 from decimal import Decimal
 
 import polars as pl
+import pyarrow as pa
+import pytest
 
 
 def test_polars_series_as_params_keeps_nanoseconds(connection):
@@ -16,3 +18,9 @@ def test_polars_series_as_params_keeps_nanoseconds(connection):
 def test_list_parameter_mixes_decimals_and_integers(connection):
     values = [Decimal("10.15"), 100, None, -123_456]
     assert connection.sql("SELECT ?", [values]).fetchall() == [(values,)]
+
+
+def test_list_parameter_that_mixes_maps_and_lists_is_refused(connection):
+    values = [pa.scalar([]), pa.scalar([("k", 1)], pa.map_(pa.string(), pa.int64()))]
+    with pytest.raises(TypeError, match="mixes maps and lists"):
+        connection.sql("SELECT ?", [values])

@@ -3,7 +3,6 @@
 use std::sync::LazyLock;
 
 use anyhow::{Result, bail, ensure};
-use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
@@ -51,19 +50,15 @@ static NONZERO_NANOSECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r
 static UNPADDED_HOUR: LazyLock<Regex> = LazyLock::new(|| Regex::new("^([T ])([0-9]:)").expect("the pattern is valid"));
 /// As text, dates and times in this format sort correctly if they have the same `zone`.
 static SORTABLE_DATE: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[0-9:.,]*(?<zone>.+)?)?|[0-9]{2}:[0-9:.]+")
+    compile_pattern(
+        r"[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[0-9:.,]*(?<zone>[^AaPp]+|Z?\.[a-z]{3,})?)?|[0-9]{2}:[0-9:.]+",
+    )
 });
 static UTC_SUFFIX: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(&format!(" ?(?:{UTC_NAMES})$")).expect("the pattern is valid"));
-/// Such as `CST`, `-0500 EST` and `GMT+1`. The tz database's abbreviations end in `T`, except for the listed ones.
+/// Such as `CST`, `-0500 EST` and `GMT+1`.
 static ZONE_NAME: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r" ?([+-][0-9:]+ ?)?\(?([A-Z]{1,4}T|UTC|MS[DK]|WIB|WITA)\)?([+-][0-9:]+)?"));
-/// Finds AM, PM, or a word of a zone's name, as in `America/New_York` and `Eastern Standard Time`.
-static CLOCK_QUALIFIER: LazyLock<Regex> = LazyLock::new(|| {
-    let words = "[ap][. ]*m|[ap][sd]t|pt|standard|daylight|eastern|central|mountain|pacific|atlantic|africa|america|\
-                 asia|australia|europe";
-    compile_pattern(&format!("(?i) *[ap]([^a-z].*)?|(.*[^a-z])?({words})([^a-z].*)?"))
-});
+    LazyLock::new(|| compile_pattern(r" ?([+-][0-9:]+ ?)?\(?[A-Z]{2,5}\)?([+-][0-9:]+)?"));
 static ANY_DATE_OR_CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let month = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?";
     let (day, year) = ("[0-9]{1,2}(st|nd|rd|th)?", "([0-9]{4}|[0-9]{2})");
@@ -191,18 +186,13 @@ fn cast_texts(texts: &StringArray) -> Result<Option<ArrayRef>> {
     Ok(values)
 }
 
-fn is_zone_name(suffix: &str) -> bool {
-    ZONE_NAME.is_match(suffix)
-        || suffix.trim_matches(|character: char| !character.is_alphabetic()).parse::<Tz>().is_ok()
-}
-
 fn find_unsortable_date(texts: &StringArray) -> Option<&str> {
     let mut first_zone = None;
     texts.iter().flatten().find(|&text| {
         SORTABLE_DATE.captures(text).is_none_or(|date| {
             // A placeholder such as `0000-00-00` has no zone to compare.
             let zone = date.name("zone").map_or("", |zone| zone.as_str());
-            let is_ambiguous = CLOCK_QUALIFIER.is_match(zone) || is_zone_name(zone) && !UTC_SUFFIX.is_match(zone);
+            let is_ambiguous = ZONE_NAME.is_match(zone) && !UTC_SUFFIX.is_match(zone);
             is_ambiguous || !text.starts_with("0000") && *first_zone.get_or_insert(zone) != zone
         })
     })

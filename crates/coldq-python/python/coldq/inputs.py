@@ -76,6 +76,8 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
     if not present_values:
         return pa.nulls(len(values))
     if all(isinstance(value, pa.ListScalar) for value in present_values):
+        if len({isinstance(value, pa.MapScalar) for value in present_values}) > 1:
+            raise TypeError("it mixes maps and lists")
         return convert_list_scalars(values, present_values[0].type, has_calendar_days)
     if all(isinstance(value, Collection) and not isinstance(value, SCALAR_COLLECTIONS) for value in present_values):
         offsets = list(accumulate((0 if value is None else len(value) for value in values), initial=0))
