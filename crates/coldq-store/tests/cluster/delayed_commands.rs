@@ -111,20 +111,29 @@ async fn delayed_commit_of_a_lost_block_keeps_the_previous_object() -> Result<()
 
 #[tokio::test]
 async fn delayed_commit_of_an_intact_block_succeeds() -> Result<()> {
-    // A single replica excludes a change of leader, after which the commit's outcome is unknown.
-    let cluster =
-        Cluster::start(ClusterOptions { index_count: 1, supports_partitions: true, ..Default::default() }).await?;
-    cluster.wait_until_none_is_avoided().await?;
-    let client = cluster.create_client(1);
-    write_object(&client, &locate_key("key"), 10).await?;
-    let stream = start_put_with_blocked_commit(&cluster).await?;
+    for index_count in [1, 3] {
+        let cluster =
+            Cluster::start(ClusterOptions { index_count, supports_partitions: true, ..Default::default() }).await?;
+        cluster.wait_until_none_is_avoided().await?;
+        let client = cluster.create_client(1);
+        write_object(&client, &locate_key("key"), 10).await?;
+        let stream = start_put_with_blocked_commit(&cluster).await?;
 
-    // Exceeds the commit's first deadline.
-    sleep(Duration::from_millis(4500)).await;
-    cluster.network.block_segments(|_| false);
+        // Exceeds the commit's first deadline.
+        sleep(Duration::from_millis(4500)).await;
+        cluster.network.block_segments(|_| false);
 
-    assert_eq!(read_status(stream).await?, 200);
-    verify_object(&client, &locate_key("key"), BLOCK_SIZE).await
+        let status = read_status(stream).await?;
+        if (index_count, status) == (3, 500) {
+            // Only an unplanned change of leader makes the commit's outcome unknown.
+            let has_resigned = |index| cluster.read_log(Node::Index(index)).contains("is_leader=false");
+            wait_until("a change of leader is logged", async || Ok((0..index_count).any(has_resigned))).await?;
+        } else {
+            assert_eq!(status, 200, "index_count={index_count}");
+            verify_object(&client, &locate_key("key"), BLOCK_SIZE).await?;
+        }
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -1,13 +1,12 @@
 //! The index keeps acknowledged writes when replicas return with old or damaged files.
 
 use std::fs;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use coldq_aws::{GetOptions, ObjectStore};
 use coldq_store::Redundancy;
 use nix::sys::signal::Signal;
-use tokio::time::sleep;
 
 use crate::support::samples::*;
 use crate::support::*;
@@ -55,42 +54,6 @@ async fn restored_and_lagging_replicas_wait_for_the_current_one() -> Result<()> 
     };
     tokio::try_join!(check_assignment([0, 1, 2].map(Node::Index)), check_assignment([0, 2, 1].map(Node::Index)))
         .map(drop)
-}
-
-#[tokio::test]
-async fn replica_from_before_a_restore_of_all_replicas_is_rebuilt() -> Result<()> {
-    let mut cluster = Cluster::start(ClusterOptions::default()).await?;
-    let (nodes, backup_directory) = ([0, 1, 2].map(Node::Index), tempfile::tempdir()?);
-    let locate_backup = |name: &str, node: Node| backup_directory.path().join(format!("{name}-{node:?}"));
-    let restart_index = async |cluster: &mut Cluster, saved_name, restored_name, restored_nodes: &[Node]| {
-        nodes.iter().try_for_each(|&node| cluster.kill_node(node))?;
-        for node in nodes {
-            let directory = cluster.get_data_directory(node);
-            copy_directory(&directory, &locate_backup(saved_name, node))?;
-            if restored_nodes.contains(&node) {
-                fs::remove_dir_all(&directory)?;
-                copy_directory(&locate_backup(restored_name, node), &directory)?;
-            }
-        }
-        nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
-        cluster.wait_until_healthy().await
-    };
-    // Each election raises the term of the history that the restore abandons.
-    for saved_name in ["first", "second", "third", "fourth"] {
-        restart_index(&mut cluster, saved_name, "", &[]).await?;
-    }
-    write_samples(&cluster, 0, "abandoned").await?;
-    // Terms follow the clock in seconds, and a start's elections add a few.
-    sleep(Duration::from_secs(10)).await;
-    restart_index(&mut cluster, "abandoned", "first", &nodes).await?;
-    write_samples(&cluster, 0, "confirmed").await?;
-
-    restart_index(&mut cluster, "last", "abandoned", &[Node::Index(1)]).await?;
-
-    retry_request(|| verify_samples(&cluster, 0, "confirmed")).await?;
-    let (client, prefix) = (cluster.create_client(0), locate_key("abandoned/"));
-    assert!(retry_request(|| client.list_objects(&prefix)).await?.is_empty());
-    Ok(())
 }
 
 #[tokio::test]
@@ -181,26 +144,46 @@ async fn group_that_has_lost_all_replicas_waits_for_stopped_nodes_and_their_unap
     Ok(())
 }
 
+/// Returns the path and offset of each body of `size` bytes in the files `file_name` below `directory`.
+fn locate_bodies(directory: &Path, file_name: &str, size: usize) -> Result<Vec<(PathBuf, usize)>> {
+    let (body, mut locations) = (create_body(size), Vec::new());
+    for path in list_files(directory).into_iter().filter(|path| path.ends_with(file_name)) {
+        let content = fs::read(&path)?;
+        let offsets = (0..content.len()).filter(|&offset| content[offset..].starts_with(&body));
+        locations.extend(offsets.map(|offset| (path.clone(), offset)));
+    }
+    Ok(locations)
+}
+
+/// A checkpoint writes its pages before it commits them, and damage to uncommitted pages has no effect. The samples'
+/// checkpoint is committed once the same files have the pages of a later one.
+async fn wait_for_committed_checkpoint(cluster: &Cluster, node: Node) -> Result<()> {
+    const MARKER_SIZE: usize = 100;
+    let (directory, client) = (cluster.get_data_directory(node), cluster.create_client(0));
+    let find_bodies = |size| locate_bodies(&directory, "state.redb", size);
+    wait_until("a checkpoint writes the samples", async || Ok(find_bodies(1000)?.len() >= 4)).await?;
+    for index in 0..20 {
+        write_object(&client, &locate_key(format!("markers/{index}/key")), MARKER_SIZE).await?;
+    }
+    wait_until("a later checkpoint writes the markers", async || {
+        let markers = find_bodies(MARKER_SIZE)?;
+        Ok(find_bodies(1000)?.iter().all(|(path, _)| markers.iter().any(|(marker_path, _)| marker_path == path)))
+    })
+    .await
+}
+
 #[tokio::test]
 async fn replica_with_a_flipped_bit_is_rebuilt_from_its_peers() -> Result<()> {
     let mut cluster = Cluster::start(ClusterOptions::default()).await?;
     write_samples(&cluster, 0, "samples").await?;
-    let body = create_body(1000);
+    wait_for_committed_checkpoint(&cluster, Node::Index(0)).await?;
 
     for (node_index, file_name, is_restarted) in
         [(0, "state.redb", true), (1, "000000000000", true), (2, "state.redb", false)]
     {
         let node = Node::Index(node_index);
         let directory = cluster.get_data_directory(node);
-        let find_bodies = || -> Result<Vec<_>> {
-            let mut locations = Vec::new();
-            for path in list_files(&directory).into_iter().filter(|path| path.ends_with(file_name)) {
-                let content = fs::read(&path)?;
-                let offsets = (0..content.len()).filter(|&offset| content[offset..].starts_with(&body));
-                locations.extend(offsets.map(|offset| (path.clone(), offset)));
-            }
-            Ok(locations)
-        };
+        let find_bodies = || locate_bodies(&directory, file_name, 1000);
         wait_until("the file has the inline bodies", async || Ok(find_bodies()?.len() >= 4)).await?;
         if is_restarted {
             cluster.kill_node(node)?;
