@@ -4,11 +4,10 @@
 - Symptom: a cloud was restored from backup 1, and confirmed 200 PUTs. One index node was then restored from the newer backup 2. The 200 objects
   were gone and the abandoned ones were back, without an error.
 - Cause: the restored group reused the terms of the abandoned history. Raft orders logs by term and index, so the abandoned log could be the latest.
-- Fix: a replica that has data and finds no running voter at its start adopts the Unix time in seconds as its lowest term. The abandoned log is then
-  behind, and the existing check for conflicting applied entries rebuilds it. A clock that is wrong only gives the old behavior, since Raft is safe with any higher term.
-- Rejected: a random ID of each history in the log. It needs a new directory format, and cannot say which of two histories the operator kept.
-- Limits, from reading: the clock was set back, or `accept-index-loss` ran between the two backups, which adds 2^32 to the abandoned terms.
-  The disk of an earlier cloud at the same addresses still keeps a new cloud from starting.
-- Cost: one more synced vote per replica when a whole group restarts, and four more bytes per encoded term. No format changed. It was not timed.
-- Test: `replica_from_before_a_restore_of_all_replicas_is_rebuilt` in `crates/coldq-store/tests/cluster/index_recovery.rs`.
-  `tests/known_issues/test_startup_issues.py` has the earlier cloud's disk as an expected failure.
+- Undone: in 42e2c352, a group whose replicas all restarted continued from the Unix time in seconds as its term. That passed the tester's three cases.
+  But the history that was started last then always won. Another independent model tester started a backup to verify it, and restored one node from it:
+  9 of 9 runs lost the live group's writes or discarded its intact replicas. Before that commit, 0 of 7 did if the live group had restarted since the backup, and 1 of 2 otherwise.
+- Not tried: a random ID of each history in the log, with a majority of equal IDs. It needs a new directory format.
+- Open: replicas of different histories must not be mixed. For the same reason, a cloud does not start with one index directory of an earlier cloud.
+  After a second `accept-index-loss` from a copy that predates the first, a returning replica can leave the group without a leader; that case has no test.
+- Tests: two expected failures in `tests/known_issues/test_startup_issues.py`.

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.cloud import start_cloud
-from harness.process import build_environment, get_binary_path
+from harness.process import CommandError, build_environment, get_binary_path
 
 
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the file is read before the deadline starts")
@@ -20,19 +20,34 @@ def test_timeout_covers_the_reading_of_a_local_table(cloud, tmp_path):
     assert "timeout of 1s" in process.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="both intact replicas wait for a candidate with the other cloud's log")
-def test_cloud_starts_with_one_index_directory_of_an_earlier_cloud(tmp_path):
-    directory, earlier_directory = tmp_path / "cloud", tmp_path / "earlier"
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the label could be a zone or PM")
+def test_timestamps_with_a_label_are_text(cloud, tmp_path):
+    (tmp_path / "rows.csv").write_text("k,v\n1,2026-01-15T09:30:00 EOD\n")
+    assert "EOD" in cloud.run_command("query", "--table", f"t={tmp_path}/rows.csv", "FROM t").stdout
 
-    def run_statement(sql):
-        with start_cloud(directory, node_count=3) as cloud:
-            return cloud.run_command("query", sql).stdout
 
-    run_statement("CREATE TABLE t AS SELECT 'earlier' AS name")
-    run_statement("INSERT INTO t FROM t")
-    directory.rename(earlier_directory)
-    run_statement("CREATE TABLE t AS SELECT 'current' AS name")
-    shutil.rmtree(directory / "index-1")
-    shutil.copytree(earlier_directory / "index-1", directory / "index-1")
+def start_cloud_and_query(directory, sql):
+    with start_cloud(directory, node_count=3) as cloud:
+        return cloud.run_command("query", sql).stdout.split()
 
-    assert run_statement("FROM t").split() == ["name", "current"]
+
+def replace_directory(source, destination):
+    shutil.rmtree(destination)
+    shutil.copytree(source, destination)
+
+
+@pytest.mark.xfail(strict=False, reason="the abandoned history has the highest Raft term")
+@pytest.mark.parametrize("is_restored", [True, False], ids=["restored_cloud", "new_cloud"])
+def test_index_directory_of_an_abandoned_history_is_rebuilt(tmp_path, is_restored):
+    directory, backup_directory, abandoned_directory = (tmp_path / name for name in ("cloud", "backup", "abandoned"))
+    start_cloud_and_query(directory, "CREATE TABLE t AS SELECT 'abandoned' AS name")
+    shutil.copytree(directory, backup_directory)
+    for _ in range(3):
+        start_cloud_and_query(directory, "INSERT INTO t FROM t")
+    directory.rename(abandoned_directory)
+    if is_restored:
+        backup_directory.rename(directory)
+    start_cloud_and_query(directory, "CREATE OR REPLACE TABLE t AS SELECT 'confirmed' AS name")
+    replace_directory(abandoned_directory / "index-1", directory / "index-1")
+
+    assert start_cloud_and_query(directory, "FROM t") == ["name", "confirmed"]

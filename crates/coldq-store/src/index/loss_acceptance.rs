@@ -23,7 +23,7 @@ use crate::topology::{GroupIndex, GroupMask, NodeIndex, Role};
 
 /// Puts the restarted group beyond any term that an unreachable replica may have. If that one returns, it loses every
 /// election, and is rebuilt if it has applied an entry that the group lacks.
-pub const TERM_INCREMENT: u64 = 1 << 32;
+const TERM_INCREMENT: u64 = 1 << 32;
 /// Ends the suspension if the operator's command dies.
 const SUSPENSION_PERIOD: Duration = Duration::from_secs(20);
 /// For the Raft messages that a replica is still handling.

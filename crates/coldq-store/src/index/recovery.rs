@@ -5,16 +5,12 @@
 //! the highest vote, which excludes deposed leaders. Until its log has reached that of every voter, it does not
 //! campaign and supports no candidate that is behind them. Peers that are themselves recovering answer too, so a group
 //! survives the restart of all its replicas.
-//!
-//! If all replicas restart, all may be old copies, whose next terms an abandoned history has used. The group then
-//! continues from a term that follows the clock, so that a later copy of that history is behind, and is rebuilt.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use coldq_profile::get_unix_ms;
 use futures::future::join_all;
 use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogReader;
@@ -23,7 +19,6 @@ use openraft::{EntryPayload, Membership};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::IndexClient;
-use super::loss_acceptance::TERM_INCREMENT;
 use super::protocol::Command;
 use super::raft_network::{RaftMessage, RaftRequest, ReplicaStatus, STATUS_TIMEOUT};
 use super::replica::Replica;
@@ -66,16 +61,13 @@ impl Replica {
         let own_node = get_node_index(*self.raft.node_id());
         let peers: Vec<NodeIndex> = self.nodes.iter().copied().filter(|&node| node != own_node).collect();
         let mut statuses = BTreeMap::new();
-        let (mut required_log_id, mut restart_term, mut logged_refusal) = (None, None, String::new());
+        let (mut required_log_id, mut logged_refusal) = (None, String::new());
         let (start_time, mut warning_delay) = (Instant::now(), FIRST_WARNING_DELAY);
         loop {
             let replies = join_all(peers.iter().map(|&node| self.network.fetch_status(node, STATUS_TIMEOUT))).await;
             let replies = replies.into_iter().flatten().chain([self.get_status()]);
             statuses.extend(replies.map(|status| (get_node_index(status.raft_id), status)));
             let awaited_nodes: Vec<_> = peers.iter().copied().filter(|node| !statuses.contains_key(node)).collect();
-            if awaited_nodes.is_empty() {
-                restart_term.get_or_insert_with(|| self.choose_restart_term(statuses.values()));
-            }
             if !awaited_nodes.is_empty() {
                 self.update_recovery(Recovery::AwaitingPeers(awaited_nodes));
                 if let Some(description) = self.describe_wait().filter(|_| start_time.elapsed() > warning_delay) {
@@ -86,7 +78,7 @@ impl Replica {
                         self.topology.get_addresses(Role::Index).join(",")
                     );
                 }
-            } else if self.adopt_highest_vote(statuses.values(), restart_term.flatten()).await? {
+            } else if self.adopt_highest_vote(statuses.values()).await? {
                 // A learner cannot campaign, so waiting for entries that only it has would never end.
                 let voters = statuses.values().filter(|status| !status.is_learner);
                 let last_log_id = voters.filter_map(|status| status.last_log_id).max();
@@ -166,22 +158,9 @@ impl Replica {
         });
     }
 
-    /// Returns the lowest term for a group that has data and no running voter.
-    fn choose_restart_term<'a>(&self, mut statuses: impl Iterator<Item = &'a ReplicaStatus>) -> Option<u64> {
-        let term = self.log.get_last_log_id()?.leader_id.term;
-        let is_restarted = self.nodes.len() > 1 && !statuses.any(|status| status.is_voting);
-        // The multiples of `TERM_INCREMENT` count accepted losses.
-        is_restarted.then(|| term - term % TERM_INCREMENT + get_unix_ms() / 1000 % TERM_INCREMENT)
-    }
-
     /// Stores the vote without telling its candidate. Returns false while a lease of the old leader prevents that.
-    async fn adopt_highest_vote(
-        &self,
-        statuses: impl Iterator<Item = &ReplicaStatus>,
-        min_term: Option<u64>,
-    ) -> anyhow::Result<bool> {
-        let min_vote = min_term.map(|term| VoteOf::<RaftTypes>::new(term, 0));
-        let highest_id = statuses.filter_map(|status| status.vote).chain(min_vote).map(|vote| vote.leader_id).max();
+    async fn adopt_highest_vote(&self, statuses: impl Iterator<Item = &ReplicaStatus>) -> anyhow::Result<bool> {
+        let highest_id = statuses.filter_map(|status| status.vote).map(|vote| vote.leader_id).max();
         let is_adopted = || self.log.get_vote().map(|vote| vote.leader_id) >= highest_id;
         if let Some(leader_id) = highest_id.filter(|_| !is_adopted()) {
             let vote = VoteOf::<RaftTypes> { leader_id, committed: false };
