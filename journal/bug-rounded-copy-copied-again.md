@@ -13,7 +13,7 @@ To find the inserted rows, each original is read with the type and the partition
 Of 268 fuzzed histories, 17 differed from an unoptimized table. With each original's own columns, 4 of those 17 do. They concern partition columns, and differed before too.
 Replacing every copy with a declared float or timestamp was rejected, because it would undo correct copies.
 
-**Cost.** The first refresh of a table with a declared type and format 2 copies reads its earlier versions. No time was measured. A replaced copy needs another `table optimize`,
+**Cost.** The first refresh of a table with a declared type, other than a partition column's, and format 2 copies reads its earlier versions. No time was measured. A replaced copy needs another `table optimize`,
 also if the first type happened to hold its values.
 
 **Limit.** The copy stays if an original is deleted or archived, or if `gc` has deleted every manifest of its rounded originals.

@@ -70,3 +70,37 @@ def test_table_that_already_repeats_a_file_accepts_it_again(cloud):
         table.put_file(f"day={day}/0.parquet", id=[1])
         table.add_files()
     assert table.run_sql("SELECT day FROM t ORDER BY day") == ["1", "2", "3", "4"]
+
+
+def test_new_file_with_the_index_of_a_deleted_original_and_other_rows_is_added(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/0.parquet", id=[1, 2], rank=[1, 2])
+    table.add_files()
+    table.optimize_files()
+    table.delete_file("day=1/0.parquet")
+    table.put_file("day=2/0.parquet", id=[1, 2], rank=[2, 1])
+    table.add_files()
+    assert table.run_sql("SELECT rank FROM t ORDER BY day, id") == ["1", "2", "2", "1"]
+
+
+@pytest.mark.parametrize("is_indexed_first", [False, True])
+def test_rows_of_a_moved_original_are_found_in_its_copy(cloud, is_indexed_first):
+    table = create_table(cloud, {"day=1": [1, 1, None]})
+    upload_in_parts(table, f"{table.prefix}/day=3/0.parquet", encode_file({"id": [1, 1, None]}))
+    if is_indexed_first:
+        table.add_files()
+    table.delete_file("day=1/0.parquet")
+    table.assert_refresh_fails(ERROR)
+
+
+def test_moved_originals_with_a_common_row_are_reported_as_moved(cloud):
+    table, ids_by_name = Table(cloud), {"1.parquet": [1, 2, 3], "2.parquet": [3, 5, 6]}
+    for name, ids in ids_by_name.items():
+        table.put_file(f"day=1/{name}", id=ids)
+    table.add_files()
+    table.optimize_files()
+    for name, ids in ids_by_name.items():
+        table.put_file(f"day=2/{name}", id=ids)
+        table.delete_file(f"day=1/{name}")
+    table.assert_refresh_fails(ERROR)
+    table.assert_refresh_fails("refresh once without it", "--repeated-rows", "drop")

@@ -67,8 +67,8 @@ pub enum CatalogError {
 
     #[error(
         "the file `{added_key}` matches the deleted `{deleted_key}`, which `table optimize` copied, so its rows would count \
-         twice; if it is another file, use `--repeated-rows keep`; if it was moved, move it back or add the table again. \
-         {ADD_AGAIN_HINT}"
+         twice; if it is another file, refresh once without it, then return it and use `--repeated-rows keep`; if it was \
+         moved, move it back or add the table again. {ADD_AGAIN_HINT}"
     )]
     OriginalMoved { deleted_key: String, added_key: String },
 

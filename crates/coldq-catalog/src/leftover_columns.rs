@@ -5,21 +5,23 @@ use std::collections::HashMap;
 use coldq_aws::{ObjectStore, ObjectSummary, StorageClass};
 use itertools::Itertools;
 
+use crate::add_tables::TableChanges;
 use crate::copy_sources::find_column;
 use crate::retained_writes::RetainedWrites;
 use crate::table_builder::{CONCURRENT_FOOTER_COUNT, decode_layouts, read_indexes};
 use crate::value_traits::ValueTrait;
-use crate::{IndexedFile, Result, TableColumn, TableRecord};
+use crate::{CatalogError, IndexedFile, Result, TableColumn, TableRecord};
 
 impl RetainedWrites {
     /// Returns the names of the inferred `columns` that format 2 copies have as NULL, and that neither their originals nor
-    /// any other file has. An original that is deleted or archived may have any column of `previous`.
+    /// any other file has. An original that is deleted or unreadable may have any column of `previous`.
     pub async fn find_leftover_columns(
         &self,
         store: &dyn ObjectStore,
         previous: &TableRecord,
         columns: &[TableColumn],
         listed_files: &[IndexedFile],
+        changes: &TableChanges,
     ) -> Result<Vec<String>> {
         // The originals with a copy's layout, by key and ETag, and their objects if those are readable.
         let mut originals: HashMap<(&String, &String), Option<&ObjectSummary>> = HashMap::new();
@@ -48,13 +50,27 @@ impl RetainedWrites {
                 })
             });
         }
+        // After the first refresh, only a removed or changed file can leave a column of `previous` without a source.
+        if !previous.attributes.has_unchecked_names
+            && changes.removed_keys.is_empty()
+            && changes.changed_keys.is_empty()
+        {
+            names.retain(|name| !is_previous(name));
+        }
         // An earlier refresh has read the footers for the columns that `previous` lacks.
         let objects = originals.into_values().flatten().sorted_by_key(|object| &object.key).cloned().collect_vec();
         for objects in objects.rchunks(CONCURRENT_FOOTER_COUNT) {
             if !names.iter().any(is_previous) {
                 break;
             }
-            let files = read_indexes(store, &previous.url, objects.to_vec()).await?;
+            // A listing does not show the archive tiers of Intelligent-Tiering, in which a GET fails.
+            let files = match read_indexes(store, &previous.url, objects.to_vec()).await {
+                Err(CatalogError::Store(error)) if !error.is_retryable() => {
+                    names.retain(|name| !is_previous(name));
+                    break;
+                }
+                files => files?,
+            };
             let layouts = decode_layouts(&files.into_iter().map(|indexed| indexed.layout).unique().collect_vec())?;
             names.retain(|name| layouts.iter().all(|layout| layout.find_column(name).is_none()));
         }

@@ -7,15 +7,28 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::hidden_copies::has_all_bounds;
-use crate::retained_writes::RetainedWrites;
+use crate::retained_writes::{RetainedWrites, SortedCopy};
 use crate::table_builder::{CONCURRENT_FOOTER_COUNT, IndexSource, read_indexes};
 use crate::table_history::TableHistory;
 use crate::{CatalogError, DataFile, IndexedFile, Result, TableRecord};
 
-struct DeletedOriginal<'a> {
+#[derive(Clone, Copy)]
+pub(crate) struct DeletedOriginal<'a> {
+    pub copy: &'a SortedCopy,
     file: &'a DataFile,
     index_hash: Option<u64>,
     is_newly_deleted: bool,
+}
+
+impl DeletedOriginal<'_> {
+    /// Earlier refreshes have compared the file `key` unless the deletion is new or it is one of `new_keys`.
+    fn is_uncompared(&self, key: &String, new_keys: &HashSet<&String>) -> bool {
+        self.is_newly_deleted || new_keys.contains(key)
+    }
+
+    pub fn create_error(&self, added_key: &str) -> CatalogError {
+        CatalogError::OriginalMoved { deleted_key: self.file.key.clone(), added_key: added_key.to_owned() }
+    }
 }
 
 fn get_version(file: &DataFile) -> (String, String) {
@@ -33,7 +46,7 @@ impl RetainedWrites {
                 let is_deleted = copy.deleted_originals.contains(&get_version(file));
                 let is_newly_deleted = is_deleted && newly_deleted_keys.contains(&file.key);
                 identities.push((index_hash.ok_or(&file.etag), is_newly_deleted));
-                originals.extend(is_deleted.then_some(DeletedOriginal { file, index_hash, is_newly_deleted }));
+                originals.extend(is_deleted.then_some(DeletedOriginal { copy, file, index_hash, is_newly_deleted }));
             }
         }
         let groups = identities.into_iter().into_group_map();
@@ -44,32 +57,36 @@ impl RetainedWrites {
         originals
     }
 
-    /// Fails if one of `listed_files` has rows and the ETag, or the size and index, of a deleted original. Earlier
-    /// refreshes have compared them unless the deletion is new or the file is one of `new_keys`.
-    pub async fn refuse_moved_originals(
+    /// Fails if one of `listed_files` has rows and the ETag of a deleted original.
+    pub fn refuse_equal_etags<'f>(
+        &self,
+        listed_files: impl IntoIterator<Item = &'f IndexedFile>,
+        new_keys: &HashSet<&String>,
+    ) -> Result<()> {
+        let files =
+            listed_files.into_iter().map(|indexed| &indexed.file).filter(|file| file.row_count > 0).collect_vec();
+        let originals = if files.is_empty() { Vec::new() } else { self.list_distinct_deleted_originals() };
+        let originals_by_etag = originals.iter().into_group_map_by(|original| &original.file.etag);
+        for file in files {
+            let mut equal_originals = originals_by_etag.get(&file.etag).into_iter().flatten();
+            if let Some(original) = equal_originals.find(|original| original.is_uncompared(&file.key, new_keys)) {
+                return Err(original.create_error(&file.key));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the key of each of `listed_files` that has rows and the size and index of a deleted original, with that
+    /// original. A multipart copy, or encryption with KMS, gives a moved file another ETag.
+    pub async fn find_equal_indexes(
         &self,
         history: &TableHistory<'_>,
         record: &TableRecord,
         listed_files: &[IndexedFile],
         new_keys: &HashSet<&String>,
-    ) -> Result<()> {
+    ) -> Result<Vec<(String, DeletedOriginal<'_>)>> {
         let files = listed_files.iter().map(|indexed| &indexed.file).filter(|file| file.row_count > 0).collect_vec();
         let originals = if files.is_empty() { Vec::new() } else { self.list_distinct_deleted_originals() };
-        let is_uncompared =
-            |original: &DeletedOriginal<'_>, key: &String| original.is_newly_deleted || new_keys.contains(key);
-        let create_error = |original: &DeletedOriginal<'_>, key: &String| CatalogError::OriginalMoved {
-            deleted_key: original.file.key.clone(),
-            added_key: key.clone(),
-        };
-        let originals_by_etag = originals.iter().into_group_map_by(|original| &original.file.etag);
-        for file in &files {
-            let mut equal_originals = originals_by_etag.get(&file.etag).into_iter().flatten();
-            if let Some(original) = equal_originals.find(|original| is_uncompared(original, &file.key)) {
-                return Err(create_error(original, &file.key));
-            }
-        }
-
-        // A multipart copy, or encryption with KMS, gives a moved file another ETag.
         let unhashed = originals.iter().filter(|original| original.is_newly_deleted && original.index_hash.is_none());
         let versions = unhashed.map(|original| get_version(original.file)).collect();
         let recorded_files = history.find_files(versions, |_| true).await?;
@@ -81,7 +98,7 @@ impl RetainedWrites {
             .into_group_map();
         let list_candidates = |file: &DataFile| {
             let candidates = originals_by_size.get(&file.size).into_iter().flatten();
-            candidates.filter(|(_, original)| is_uncompared(original, &file.key)).collect_vec()
+            candidates.filter(|(_, original)| original.is_uncompared(&file.key, new_keys)).collect_vec()
         };
         let objects = (files.into_iter())
             .filter(|file| file.storage_class != StorageClass::Archived && !list_candidates(file).is_empty())
@@ -90,6 +107,7 @@ impl RetainedWrites {
                 ObjectSummary { key, etag, size: file.size, ..ObjectSummary::default() }
             })
             .collect_vec();
+        let mut matches = Vec::new();
         for objects in objects.chunks(CONCURRENT_FOOTER_COUNT) {
             for indexed in read_indexes(history.catalog.store.as_ref(), &record.url, objects.to_vec()).await? {
                 let IndexedFile { file, index: IndexSource::Encoded(index), .. } = indexed else { continue };
@@ -97,11 +115,11 @@ impl RetainedWrites {
                 for (hash, original) in list_candidates(&file) {
                     if *hash == index_hash && (has_bounds || original.is_newly_deleted && new_keys.contains(&file.key))
                     {
-                        return Err(create_error(original, &file.key));
+                        matches.push((file.key.clone(), **original));
                     }
                 }
             }
         }
-        Ok(())
+        Ok(matches)
     }
 }

@@ -18,9 +18,20 @@ use crate::table_formats::{find_enclosing_logs, find_logs};
 use crate::writer_defects::{has_fastparquet_schema, remove_categorical_bounds};
 use crate::written_paths::is_written_file;
 use crate::{
-    CatalogError, Containers, FileColumn, FileLayout, Granularity, ManifestRecord, Result, TableColumn, TableRecord,
-    describe_row_groups,
+    CatalogError, Containers, FileColumn, FileLayout, Granularity, ManifestRecord, Result, TableColumn, TableFiles,
+    TableRecord, describe_row_groups,
 };
+
+impl TableFiles<'_> {
+    /// Fails if a listed file may lack value traits. A copy would record them as exact, and no refresh would repair them.
+    pub fn check_value_traits(&self) -> Result<()> {
+        let unsampled_layouts = self.table.record.list_unsampled_layouts();
+        if self.iterate_files().any(|file| !file.is_written() && unsampled_layouts.contains(&file.layout_index)) {
+            return Err(CatalogError::RefreshRequired(self.table.record.url.clone()));
+        }
+        Ok(())
+    }
+}
 
 impl TableRecord {
     pub fn has_format_1(&self) -> bool {

@@ -321,7 +321,9 @@ impl RetainedWrites {
         }
         retained.find_unconfirmed_directories(catalog, table, objects).await?;
         // Only the first refresh of a format 2 table reads its history for this.
-        if table.attributes.has_unchecked_names && table.columns.iter().any(|column| column.is_declared) {
+        if table.attributes.has_unchecked_names
+            && table.columns.iter().any(|column| column.is_declared && !column.is_partition)
+        {
             retained.find_rounded_columns(&table.columns, history).await?;
         }
         let replaced_keys: HashSet<&String> =

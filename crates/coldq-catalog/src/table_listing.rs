@@ -25,7 +25,10 @@ use crate::misread_copies::has_nested_int96;
 use crate::restored_files::WrittenObjects;
 use crate::retained_writes::{FileVersions, RetainedWrites, SortedCopy};
 use crate::substituted_types::{has_substitution_evidence, retain_substitution_evidence};
-use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, decode_layouts, infer_columns};
+use crate::table_builder::{
+    CONCURRENT_FOOTER_COUNT, IndexSource, IndexedFile, PreviousTable, TableBuilder, decode_layouts, infer_columns,
+    read_indexes,
+};
 use crate::table_history::TableHistory;
 use crate::uuid_blobs::{mark_uuid_blobs, may_have_uuid_blobs, restore_nested_uuids};
 use crate::version_format::TableAttributes;
@@ -81,6 +84,17 @@ fn selects_same_files(files: &TableFiles<'_>, url: &ObjectLocation) -> bool {
     previous_url.bucket == url.bucket
         && current.has_same_directory(&previous)
         && listed_keys.filter(|key| !previous.may_refuse(key)).chain(copied_keys).all(|key| current.is_match(key))
+}
+
+/// Builds a table of `files` with the columns of `record`, and the indexes that `previous` has.
+async fn build_compared_table(
+    previous: &TableFiles<'_>,
+    record: &TableRecord,
+    files: Vec<IndexedFile>,
+) -> Result<Arc<TableRecord>> {
+    let mut builder = TableBuilder::with_columns(record.url.clone(), files, &record.columns)?;
+    builder.reuse_manifests(previous.catalog.store.as_ref(), &previous.table).await?;
+    builder.build_record(previous.catalog.store.as_ref()).await.map(Arc::new)
 }
 
 impl Catalog {
@@ -375,6 +389,20 @@ impl Listing<'_> {
         Ok(self.add_objects(originals).map(|()| has_originals)?)
     }
 
+    /// Fails if an object has rows and the ETag of a newly deleted original. Needs no footer from a worker.
+    async fn refuse_renamed_objects(&self, catalog: &Catalog) -> Result<()> {
+        let copies = self.writes.iterate_copies().filter(|copy| copy.has_new_deletion());
+        let etags: HashSet<&String> = copies.flat_map(|copy| &copy.deleted_originals).map(|(_, etag)| etag).collect();
+        let objects = self.objects.iter().filter(|(object, _)| etags.contains(&object.etag)).collect_vec();
+        for objects in objects.chunks(CONCURRENT_FOOTER_COUNT) {
+            let new_objects = objects.iter().filter(|(_, known)| known.is_none()).map(|pair| pair.0.clone()).collect();
+            let new_files = read_indexes(catalog.store.as_ref(), &self.source.url, new_objects).await?;
+            let known_files = objects.iter().filter_map(|(_, known)| known.as_ref());
+            self.writes.refuse_equal_etags(known_files.chain(&new_files), &HashSet::new())?;
+        }
+        Ok(())
+    }
+
     /// Compares the rows of each copy with its originals, if some of those have changed since `version_number`.
     pub async fn compare_copies<E: From<CatalogError>>(
         &mut self,
@@ -394,7 +422,15 @@ impl Listing<'_> {
             }
         };
         let comparisons = self.writes.iterate_copies_mut().map(compare_copy);
-        futures::stream::iter(comparisons.collect_vec()).buffered(CONCURRENT_COMPARISON_COUNT).try_collect().await
+        let result: Result<(), E> =
+            futures::stream::iter(comparisons.collect_vec()).buffered(CONCURRENT_COMPARISON_COUNT).try_collect().await;
+        // The errors of the comparisons advise `keep`, which would also accept a moved original.
+        if repeated_rows != Some(RepeatedRows::Keep)
+            && result.as_ref().is_err_and(|error| !runner.is_cancellation(error))
+        {
+            self.refuse_renamed_objects(files.catalog).await?;
+        }
+        result
     }
 
     fn compare_files(&self, files: &[IndexedFile]) -> TableChanges {
@@ -449,6 +485,38 @@ impl Listing<'_> {
         record.refuse_hidden_copies(store, urls, files, &originals).await.map(|()| archived_files)
     }
 
+    /// Fails if one of `listed_files` has the ETag of a deleted original, or its index and only rows that its copy has.
+    async fn refuse_moved_originals<E: From<CatalogError>>(
+        &self,
+        history: &TableHistory<'_>,
+        record: &TableRecord,
+        listed_files: &[IndexedFile],
+        new_keys: &HashSet<&String>,
+        runner: &impl CopyQueryRunner<E>,
+    ) -> Result<(), E> {
+        let Some(previous) = &self.previous_files else { return Ok(()) };
+        self.writes.refuse_equal_etags(listed_files, new_keys)?;
+        for (key, original) in self.writes.find_equal_indexes(history, record, listed_files, new_keys).await? {
+            let files = listed_files.iter().filter(|indexed| indexed.file.key == key).cloned().collect_vec();
+            let layout = decode_layouts(std::slice::from_ref(&files[0].layout))?.remove(0);
+            let is_stored = |column: &&TableColumn| {
+                let copied = original.copy.sources.find_column(&column.name);
+                !column.is_partition
+                    && layout.find_column(&column.name).is_some()
+                    && copied.is_some_and(|copied| !copied.is_partition)
+            };
+            let names = record.columns.iter().filter(is_stored).map(quote_column_name).join(", ");
+            let mut version = DatasetVersion { number: history.last_version_number, ..DatasetVersion::default() };
+            version.insert_table("listed", build_compared_table(previous, record, files).await?);
+            version.insert_table("copied", build_compared_table(previous, record, original.copy.files.clone()).await?);
+            let sql = format!("SELECT {names} FROM listed EXCEPT ALL SELECT {names} FROM copied");
+            if names.is_empty() || !runner.has_rows(&sql, version).await? {
+                return Err(original.create_error(&key).into());
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if one of `new_files` is under a hidden symbol, has the size of one of `unindexed_originals` outside it, and
     /// has only rows that the copy of that original has too.
     async fn refuse_hidden_rows<E: From<CatalogError>>(
@@ -462,11 +530,7 @@ impl Listing<'_> {
         let names = record.columns.iter().filter(|column| !column.is_partition).map(quote_column_name).join(", ");
         let is_compared = !unindexed_originals.is_empty() && !names.is_empty();
         let Some(previous) = self.previous_files.as_ref().filter(|_| is_compared) else { return Ok(()) };
-        let build_table = async |files| {
-            let mut builder = TableBuilder::with_columns(record.url.clone(), files, &record.columns)?;
-            builder.reuse_manifests(previous.catalog.store.as_ref(), &previous.table).await?;
-            builder.build_record(previous.catalog.store.as_ref()).await.map(Arc::new)
-        };
+        let build_table = |files| build_compared_table(previous, record, files);
         let sql = format!("SELECT {names} FROM hidden EXCEPT SELECT {names} FROM copied");
         for copy in self.writes.iterate_copies() {
             let mut originals = copy.list_compared_originals();
@@ -522,8 +586,10 @@ impl Listing<'_> {
         let (listed_files, skipped_keys) = self.describe_objects(cache)?;
         let has_inferred_columns = self.snapshot.is_none() && !self.is_created();
         let mut columns = has_inferred_columns.then(|| self.infer_columns(listed_files.clone(), cache)).transpose()?;
+        let files = self.writes.merge_files(listed_files.clone());
+        let changes = self.compare_files(&files);
         if let (Some(columns), Some(previous)) = (&mut columns, self.previous_record) {
-            for name in self.writes.find_leftover_columns(store, previous, columns, &listed_files).await? {
+            for name in self.writes.find_leftover_columns(store, previous, columns, &listed_files, &changes).await? {
                 if self.source.declared_types.iter().any(|(declared, _)| declared.eq_ignore_ascii_case(&name)) {
                     return Err(CatalogError::DeclaredColumnNotFound(name).into());
                 }
@@ -531,8 +597,6 @@ impl Listing<'_> {
             }
         }
         self.refuse_rounded_directories(columns.as_deref().unwrap_or_default(), &listed_files)?;
-        let files = self.writes.merge_files(listed_files.clone());
-        let changes = self.compare_files(&files);
         let original_layouts = self.list_original_layouts(cache)?;
         let plain_files = listed_files.iter().filter(|_| self.snapshot.is_none());
         let compared_files = list_compared_files(plain_files.map(|indexed| &indexed.file));
@@ -557,7 +621,7 @@ impl Listing<'_> {
             if self.source.repeated_rows != Some(RepeatedRows::Keep) {
                 let history =
                     TableHistory { catalog, table_name: &self.source.name, last_version_number: version_number };
-                self.writes.refuse_moved_originals(&history, &record, &listed_files, &new_keys).await?;
+                self.refuse_moved_originals(&history, &record, &listed_files, &new_keys, runner).await?;
             }
             let new_files = listed_files.iter().filter(|indexed| new_keys.contains(&indexed.file.key)).collect_vec();
             self.refuse_hidden_rows(&record, &new_files, &unindexed_originals, version_number, runner).await?;

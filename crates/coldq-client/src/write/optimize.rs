@@ -126,6 +126,7 @@ impl TableOptimizer<'_> {
                 .map(|indices| indices.iter().map(|&index| table.columns[index].name.clone()).collect());
             let order = TableOrder { partition_columns, sort_columns };
             let files = catalog.load_files(table, &partition_indices[..partition_indices.len().min(1)]).await?;
+            files.check_value_traits()?;
             let mut units = divide_into_units(&files)?;
             units.retain(|unit| {
                 let write = files.find_write(&unit[0]).filter(|write| write.order.as_ref() == Some(&order));

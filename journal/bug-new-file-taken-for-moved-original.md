@@ -1,0 +1,11 @@
+# A new file with other rows was refused as a moved original
+
+**Found.** By an independent model tester of table refreshes. With an ID and a shuffled rank in each day's file, 5 of 20 daily refreshes failed.
+
+**Cause.** The [check for moved originals](bug-moved-original-counted-twice.md) trusted the size and the index, which are equal if all columns have fixed ranges.
+
+**Fix.** After such a match, the refresh fails only if the copy has all the file's rows, without partition columns.
+
+**Cost.** One query of the file and the copy for each match. No time was measured. A file with the ETag of a deleted original, such as an unchanged snapshot, still needs `keep`.
+
+**Test.** `test_new_file_with_the_index_of_a_deleted_original_and_other_rows_is_added` in `tests/test_moved_originals.py`.
