@@ -9,3 +9,9 @@
 **Cost.** One query of the file and the copy for each match. No time was measured. A file with the ETag of a deleted original, such as an unchanged snapshot, still needs `keep`.
 
 **Test.** `test_new_file_with_the_index_of_a_deleted_original_and_other_rows_is_added` in `tests/test_moved_originals.py`.
+
+**Follow-up.** Another independent model tester showed that no rows were compared for a format 2 copy, all of whose columns count as possible partition columns.
+Only those that the original's directory names are now omitted, and `BLOB` and nested columns, which such a copy may have misread. The same commit had also
+skipped the repair of a rounded partition column. `tests/test_format_2_daily_files.py` has these cases.
+
+That tester measured a refresh with 5 new files that all match: 9.0 s instead of 0.6 s after 365 deletions without latency, and 125 s for 300 queries under `standard` (one run each, on two busy cores).

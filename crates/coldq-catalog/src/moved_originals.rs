@@ -15,7 +15,7 @@ use crate::{CatalogError, DataFile, IndexedFile, Result, TableRecord};
 #[derive(Clone, Copy)]
 pub(crate) struct DeletedOriginal<'a> {
     pub copy: &'a SortedCopy,
-    file: &'a DataFile,
+    pub file: &'a DataFile,
     index_hash: Option<u64>,
     is_newly_deleted: bool,
 }

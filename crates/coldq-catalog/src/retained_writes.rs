@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::copy_sources::{CopySources, describe_written_file, find_column};
+use crate::copy_sources::{CopySources, can_round, describe_written_file, find_column};
 use crate::encoding::{decode_record, encode_record};
 use crate::hidden_copies::ComparedFile;
 use crate::manifest::{compute_object_name, store_named_object};
@@ -322,7 +322,10 @@ impl RetainedWrites {
         retained.find_unconfirmed_directories(catalog, table, objects).await?;
         // Only the first refresh of a format 2 table reads its history for this.
         if table.attributes.has_unchecked_names
-            && table.columns.iter().any(|column| column.is_declared && !column.is_partition)
+            && table
+                .columns
+                .iter()
+                .any(|column| column.is_declared && (!column.is_partition || can_round(&column.data_type)))
         {
             retained.find_rounded_columns(&table.columns, history).await?;
         }

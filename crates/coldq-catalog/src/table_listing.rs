@@ -501,9 +501,12 @@ impl Listing<'_> {
             let layout = decode_layouts(std::slice::from_ref(&files[0].layout))?.remove(0);
             let is_stored = |column: &&TableColumn| {
                 let copied = original.copy.sources.find_column(&column.name);
+                let may_be_misread = original.copy.sources.is_approximate
+                    && (column.data_type.is_nested() || column.data_type.is_binary());
                 !column.is_partition
+                    && !may_be_misread
                     && layout.find_column(&column.name).is_some()
-                    && copied.is_some_and(|copied| !copied.is_partition)
+                    && copied.is_some_and(|copied| !copied.is_in_directory(original.file.get_partition_path()))
             };
             let names = record.columns.iter().filter(is_stored).map(quote_column_name).join(", ");
             let mut version = DatasetVersion { number: history.last_version_number, ..DatasetVersion::default() };

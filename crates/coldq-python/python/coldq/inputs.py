@@ -94,7 +94,10 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
     else:
         if any(isinstance(value, Decimal) and value.is_finite() for value in present_values):
             # PyArrow infers the precision from the decimals alone.
-            values = [Decimal(value) if type(value) is int else value for value in values]
+            decimals = [Decimal(value) if type(value) is int else value for value in values]
+            # A `decimal256` would become a `DOUBLE`, and round the integers.
+            if pa.types.is_decimal128(pa.infer_type(decimals, from_pandas=is_nan_null)):
+                values = decimals
         array = pa.array(values, from_pandas=is_nan_null)
     return split_days(array) if has_calendar_days and pa.types.is_duration(array.type) else array
 
