@@ -18,7 +18,7 @@ def test_polars_series_as_params_keeps_nanoseconds(connection):
 def test_list_parameter_mixes_decimals_and_integers(connection):
     values = [Decimal("10.15"), 100, None, -123_456]
     assert connection.sql("SELECT ?", [values]).fetchall() == [(values,)]
-    with pytest.raises(TypeError, match="precision"):
+    with pytest.raises(TypeError, match="cannot bind parameter"):
         connection.sql("SELECT ?", [[Decimal(1) / 3, 2**53 + 1]])
 
 

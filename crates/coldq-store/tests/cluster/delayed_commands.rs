@@ -115,7 +115,10 @@ async fn delayed_commit_of_an_intact_block_succeeds() -> Result<()> {
         let cluster =
             Cluster::start(ClusterOptions { index_count, supports_partitions: true, ..Default::default() }).await?;
         cluster.wait_until_none_is_avoided().await?;
-        let client = cluster.create_client(1);
+        let count_resignations = || -> usize {
+            (0..index_count).map(|index| cluster.read_log(Node::Index(index)).matches("is_leader=false").count()).sum()
+        };
+        let (client, initial_count) = (cluster.create_client(1), count_resignations());
         write_object(&client, &locate_key("key"), 10).await?;
         let stream = start_put_with_blocked_commit(&cluster).await?;
 
@@ -126,8 +129,9 @@ async fn delayed_commit_of_an_intact_block_succeeds() -> Result<()> {
         let status = read_status(stream).await?;
         if (index_count, status) == (3, 500) {
             // Only an unplanned change of leader makes the commit's outcome unknown.
-            let has_resigned = |index| cluster.read_log(Node::Index(index)).contains("is_leader=false");
-            wait_until("a change of leader is logged", async || Ok((0..index_count).any(has_resigned))).await?;
+            wait_until("a change of leader is logged", async || Ok(count_resignations() > initial_count)).await?;
+            let verify_body = async |size| verify_object(&client, &locate_key("key"), size).await;
+            retry_request(|| async { verify_body(10).await.or(verify_body(BLOCK_SIZE).await) }).await?;
         } else {
             assert_eq!(status, 200, "index_count={index_count}");
             verify_object(&client, &locate_key("key"), BLOCK_SIZE).await?;
