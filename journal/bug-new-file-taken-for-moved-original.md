@@ -15,3 +15,7 @@ Only those that the original's directory names are now omitted, and `BLOB` and n
 skipped the repair of a rounded partition column. `tests/test_format_2_daily_files.py` has these cases.
 
 That tester measured a refresh with 5 new files that all match: 9.0 s instead of 0.6 s after 365 deletions without latency, and 125 s for 300 queries under `standard` (one run each, on two busy cores).
+
+A third tester showed that a copy with rounded values then hid a real move, so declared floats and timestamps are omitted too.
+
+**Open.** Beside a format 2 copy, a new file that differs only in omitted columns needs `keep`. That test file has the expected failure.

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::add_tables::{TableChanges, check_not_archived, store_manifests};
 use crate::copy_rows::quote_column_name;
-use crate::copy_sources::find_column;
+use crate::copy_sources::{can_round, find_column};
 use crate::hidden_copies::{ComparedFile, find_duplicate_sizes, find_original_by_size, list_compared_files};
 use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
@@ -502,7 +502,9 @@ impl Listing<'_> {
             let is_stored = |column: &&TableColumn| {
                 let copied = original.copy.sources.find_column(&column.name);
                 let may_be_misread = original.copy.sources.is_approximate
-                    && (column.data_type.is_nested() || column.data_type.is_binary());
+                    && (column.data_type.is_nested()
+                        || column.data_type.is_binary()
+                        || column.is_declared && can_round(&column.data_type));
                 !column.is_partition
                     && !may_be_misread
                     && layout.find_column(&column.name).is_some()
