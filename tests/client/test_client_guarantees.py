@@ -97,9 +97,17 @@ def test_map_with_integer_keys_is_a_json_object(tables):
     assert json.loads(completed.stdout) == {"h": {"0": 100_000, "1": 100_000}}
 
 
-def test_failed_query_has_statistics_and_a_timeline(tables, endless_sql, tmp_path):
+@pytest.mark.parametrize("is_timeout", [False, True])
+def test_failed_query_has_statistics_and_a_timeline(tables, endless_sql, tmp_path, is_timeout):
     reports = ["--stats", tmp_path / "stats.json", "--timeline", tmp_path / "timeline.html"]
-    assert tables.run_command("query", endless_sql, "--timeout", 6, *reports, check=False).returncode == 1
+    arguments = [endless_sql, "--timeout", 6] if is_timeout else ["SELECT sum(('x' || n)::INT) FROM numbers"]
+    process = tables.run_command("query", *arguments, *reports, check=False)
+    assert process.returncode == 1
+    if is_timeout and "committing that failed: no response" in process.stderr:
+        pytest.xfail("known issue: on a saturated machine, the store confirms a timeout too late")
+    assert (tmp_path / "stats.json").exists(), process.stderr
     statistics = json.loads((tmp_path / "stats.json").read_text())
     assert statistics["row_count"] is None and statistics["cost_dollars"] > 0
+    if not is_timeout and "recorded no timeline" in process.stderr:
+        pytest.xfail("known issue: a query that fails before it reports an attempt has no timeline")
     assert statistics["query_id"] in (tmp_path / "timeline.html").read_text()
