@@ -103,8 +103,6 @@ def test_failed_query_has_statistics_and_a_timeline(tables, endless_sql, tmp_pat
     arguments = [endless_sql, "--timeout", 6] if is_timeout else ["SELECT sum(('x' || n)::INT) FROM numbers"]
     process = tables.run_command("query", *arguments, *reports, check=False)
     assert process.returncode == 1
-    if is_timeout and "committing that failed: no response" in process.stderr:
-        pytest.xfail("known issue: on a saturated machine, the store confirms a timeout too late")
     assert (tmp_path / "stats.json").exists(), process.stderr
     statistics = json.loads((tmp_path / "stats.json").read_text())
     assert statistics["row_count"] is None and statistics["cost_dollars"] > 0
