@@ -27,6 +27,8 @@
 - A character after a wildcard names nothing. The first rule read `_backup/` through `*_*/`, which was meant for `BTC_USD/`.
 - `_spark_metadata/`, `_started_N` and `_committed_N` were ignored as names of tools, but they are logs. The files of a failed attempt have ordinary names, so they counted beside those of its retry.
   Such a directory is now refused until it is declared plain. Reading those logs would also serve a directory that has such files.
+  The first rule looked only within the URL, as Spark does, and only for Parquet. So `job/day=1/`, `job/part-*` and every CSV pattern still counted such files.
+  The probes for enclosing logs now cover these three names, for three more concurrent LISTs a directory level.
 - A pattern that names the character also reads a later `_SAVED/`. A list of accepted names in the table would prevent that, but queries by URL would need a second mechanism.
 
 ## Iceberg

@@ -97,11 +97,15 @@ def test_files_beside_the_log_of_a_spark_job_are_refused_until_they_are_declared
     (lake.path / "job" / entry).write_text("v1")
     for attempt_index in range(2):
         parquet.write_table(pa.table({"id": [1]}), lake.path / f"job/part-00000-{attempt_index}.parquet")
+        (lake.path / f"job/part-00000-{attempt_index}.csv").write_text("id\n1\n")
+    (lake.path / "job/day=1").mkdir()
+    parquet.write_table(pa.table({"id": [3]}), lake.path / "job/day=1/part-00000.parquet")
     upload_plain_file(lake, 2)
-    for suffix in ("", "/job", "/job/*.parquet"):
+    for suffix in ("", "/job", "/job/day=1", "/job/*.parquet", "/job/part-*.parquet", "/job/*.csv", "/job/part-*.csv"):
         with pytest.raises(CommandError, match="commit log of a Spark job"):
             read_ids(lake, f"'@{suffix}'")
-    assert read_ids(lake, "read_parquet('@/job', plain_files = true)") == [1, 1]
+    assert read_ids(lake, "read_parquet('@/job', plain_files = true)") == [1, 1, 3]
+    assert read_ids(lake, "read_csv('@/job/part-*.csv', plain_files = true)") == [1, 1]
     assert read_ids(lake, "'@/*.parquet'") == [2]
 
 

@@ -174,3 +174,21 @@ def test_refusal_of_one_table_does_not_stop_the_refresh_of_another(table):
     assert process.returncode == 1 and re.findall("cannot refresh `(.*?)`", process.stderr) == ["corrupt", "t"]
     assert table.run_sql("FROM other ORDER BY id") == ["1", "2"]
     assert read_ids(table) == [0, 1, 2, 3, 4]
+
+
+def test_directory_does_not_become_a_partition_that_promoted_rows_lack(cloud):
+    """One value beside a file without the directory is a plain name, as `CL=F/` is."""
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1])
+    table.put_file("other/a.parquet", id=[0])
+    table.add_files()
+    table.optimize_files("--sort-by", "id")
+    table.delete_file("day=1/a.parquet")
+    table.promote_parts()
+    table.put_file("day=2/a.parquet", id=[2])
+    table.assert_refresh_fails("`day` would become a partition column")
+    table.run_sql("CREATE TABLE saved AS FROM t")
+    table.run_sql("DELETE FROM t")
+    table.refresh_files("--accept", f"{table.url}/day=2/a.parquet")
+    table.run_sql("INSERT INTO t SELECT id, nullif(id, 0) FROM saved")
+    assert table.run_sql("SELECT id, day FROM t ORDER BY id") == ["0,", "1,1", "2,2"]

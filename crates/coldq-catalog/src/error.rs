@@ -15,8 +15,7 @@ const STALE_VERSION_HINT: &str = "so its rows are no longer readable in this dat
 
 const ADD_AGAIN_HINT: &str = "`coldq table remove` and `coldq table add` would keep only the rows of the current files, so \
      first save any inserted or promoted rows with CREATE TABLE AS";
-const PLAIN_FILES_HINT: &str =
-    "declare them plain with `coldq table add --plain-files` or `read_parquet(URL, plain_files = true)`";
+const PLAIN_FILES_HINT: &str = "declare them plain with `coldq table add --plain-files` or the option `plain_files = true` of read_parquet and read_csv";
 const HIDDEN_NAME_HINT: &str = "move them, or use a pattern that excludes that character, as `[!._]*/*.parquet` does, or that \
      names it, as `[._0-9A-Za-z]*/*.parquet` does; `coldq table add` gives a table such a pattern and keeps its \
      inserted rows";
@@ -149,6 +148,12 @@ pub enum CatalogError {
     PromotedTypeChanged(String),
 
     #[error(
+        "`{column}` would become a partition column, but the rows of `{key}` were promoted without its value; save the \
+         promoted rows with CREATE TABLE AS, DELETE them, refresh, and INSERT them with a value for `{column}`"
+    )]
+    PromotedWithoutPartition { column: String, key: String },
+
+    #[error(
         "no file gives column `{0}` a type yet, so an inserted value would be stored as an INTEGER; declare the type \
          with `coldq table refresh NAME --type '{0}=TYPE'`"
     )]
@@ -254,8 +259,9 @@ pub enum CatalogError {
     UnreadJobLog(ObjectLocation),
 
     #[error(
-        "listing `{0}` is denied, so the URL may match files of a Delta Lake, Iceberg or Hudi table, which may hold \
-         replaced or deleted rows; allow s3:ListBucket for the bucket or, if no table has the files, {PLAIN_FILES_HINT}"
+        "listing `{0}` is denied, so the URL may match files of a Spark job or of a Delta Lake, Iceberg or Hudi table, \
+         which may hold replaced or deleted rows; allow s3:ListBucket for the bucket or, if no table has the files, \
+         {PLAIN_FILES_HINT}"
     )]
     LogListingDenied(ObjectLocation),
 

@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::Compression;
+use crate::{Compression, CsvOptions};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CsvFile {
@@ -53,12 +53,12 @@ pub(crate) fn fetch_chunks(
 pub(crate) async fn list_files(
     store: &dyn ObjectStore,
     url: &ObjectLocation,
-    compression: Option<Compression>,
+    options: &CsvOptions,
 ) -> Result<Vec<Arc<CsvFile>>> {
     let mut objects = store.list_page(url, None, 1).await.map_err(CatalogError::from)?.objects;
     objects.retain(|object| object.key == url.key);
     if objects.is_empty() {
-        objects = list_matching_objects(store, url).await?;
+        objects = list_matching_objects(store, url, options.has_plain_files).await?;
     }
     objects.retain(|object| !object.key.ends_with('/'));
     ensure!(
@@ -66,7 +66,7 @@ pub(crate) async fn list_files(
         "no file matches `{url}`; name a file, or a pattern such as `s3://bucket/day/*.csv.gz`"
     );
     let files = objects.into_iter().map(|object| CsvFile {
-        compression: compression.unwrap_or(Compression::from_file_name(&object.key).0),
+        compression: options.compression.unwrap_or(Compression::from_file_name(&object.key).0),
         location: ObjectLocation::new(&url.bucket, object.key),
         etag: object.etag,
         size: object.size,

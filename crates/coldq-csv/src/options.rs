@@ -31,6 +31,8 @@ pub struct CsvOptions {
     pub compression: Option<Compression>,
     /// If true, `name=value` directories add no columns.
     pub ignores_partitions: bool,
+    /// See [`coldq_catalog::SnapshotSelection::has_plain_files`].
+    pub has_plain_files: bool,
     /// Trims text without quotes, and skips records of only delimiters. `--table` does so; DuckDB's `read_csv` does not.
     pub drops_padding: bool,
 }

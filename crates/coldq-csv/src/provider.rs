@@ -87,7 +87,7 @@ fn compute_statistics(files: &[&Arc<CsvFile>], samples: &[(TextReader, u64)]) ->
 impl CsvTable {
     /// Pins the files that `urls`, which is not empty, name now, and infers what `options` leave open.
     pub async fn open(store: &Arc<dyn ObjectStore>, urls: &[ObjectLocation], options: &CsvOptions) -> Result<Self> {
-        let listings = urls.iter().map(|url| list_files(store.as_ref(), url, options.compression));
+        let listings = urls.iter().map(|url| list_files(store.as_ref(), url, options));
         let files = try_join_all(listings.collect_vec()).await?.concat();
         ensure!(
             files.len() <= MAX_FILE_COUNT,

@@ -9,8 +9,8 @@ use itertools::Itertools;
 
 use crate::file_tables::{parse_boolean, parse_string, parse_type_name};
 
-const OPTION_NAMES: &str = "columns, compression, dateformat, delim, filename, header, hive_partitioning, nullstr, skip, timestampformat, \
-     trailer and types";
+const OPTION_NAMES: &str = "columns, compression, dateformat, delim, filename, header, hive_partitioning, nullstr, plain_files, skip, \
+     timestampformat, trailer and types";
 
 fn parse_column_type(expression: &Expr) -> Result<DataType> {
     let data_type = parse_type_name(expression)?;
@@ -55,6 +55,9 @@ pub(crate) fn apply_csv_option(options: &mut CsvOptions, name: &str, value: &Exp
         ("header", _) => options.has_header = Some(parse_boolean(value).ok_or_else(|| create_error("true or false"))?),
         ("hive_partitioning", _) => {
             options.ignores_partitions = !parse_boolean(value).ok_or_else(|| create_error("true or false"))?;
+        }
+        ("plain_files", _) => {
+            options.has_plain_files = parse_boolean(value).ok_or_else(|| create_error("true or false"))?
         }
         ("columns", Expr::Dictionary(fields)) if !fields.is_empty() => options.columns = Some(parse_columns(fields)?),
         ("types" | "dtypes" | "column_types", Expr::Dictionary(fields)) => {

@@ -7,7 +7,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use crate::listing::export_listing::{find_confirmed_file, list_whole_exports};
-use crate::listing::job_logs::refuse_job_outputs;
 pub(crate) use crate::listing::key_matcher::{KeyMatcher, find_literal_prefix, has_parquet_extension};
 use crate::listing::table_formats::{EnclosingLogs, find_logs, probe_enclosing_logs, refuse_logged_files};
 use crate::{
@@ -50,10 +49,20 @@ fn select_candidates(objects: &[ObjectSummary], matcher: &KeyMatcher) -> Candida
 }
 
 /// Returns the files of any format that `url` matches, by the rule for hidden names, or none if it is not a pattern.
-pub async fn list_matching_objects(store: &dyn ObjectStore, url: &ObjectLocation) -> Result<Vec<ObjectSummary>> {
+pub async fn list_matching_objects(
+    store: &dyn ObjectStore,
+    url: &ObjectLocation,
+    has_plain_files: bool,
+) -> Result<Vec<ObjectSummary>> {
     let Some(prefix) = find_literal_prefix(url) else { return Ok(Vec::new()) };
     let matcher = KeyMatcher::from_pattern(url, &prefix)?;
-    let objects = select_candidates(&list_objects_concurrently(store, &prefix).await?, &matcher).objects;
+    let (listing, enclosing) =
+        futures::join!(list_objects_concurrently(store, &prefix), probe_enclosing_logs(store, &prefix));
+    let (listing, enclosing) = (listing?, enclosing?);
+    let objects = select_candidates(&listing, &matcher).objects;
+    if !has_plain_files {
+        enclosing.refuse_unread_logs(&url.bucket, &listing, &objects)?;
+    }
     matcher.refuse_hidden_keys(&objects.iter().map(|object| object.key.as_str()).collect_vec())?;
     Ok(objects)
 }
@@ -86,17 +95,14 @@ async fn select_plain_files(
     prefix: &ObjectLocation,
     objects: Vec<ObjectSummary>,
     matcher: &KeyMatcher,
-    EnclosingLogs { logs, denied_prefix }: EnclosingLogs,
+    enclosing: EnclosingLogs,
     has_plain_files: bool,
 ) -> Result<Candidates> {
     let objects = list_whole_exports(store, prefix, objects, |key| matcher.is_candidate(key), has_plain_files).await?;
     let mut candidates = select_candidates(&objects, matcher);
-    refuse_logged_files(logs, &candidates.objects)?;
+    refuse_logged_files(enclosing.logs.clone(), &candidates.objects)?;
     if !has_plain_files && !candidates.objects.is_empty() {
-        if let Some(prefix) = denied_prefix {
-            return Err(CatalogError::LogListingDenied(prefix));
-        }
-        refuse_job_outputs(&prefix.bucket, &objects, &candidates.objects)?;
+        enclosing.refuse_unread_logs(&prefix.bucket, &objects, &candidates.objects)?;
         matcher.refuse_iceberg_keys(&candidates.objects.iter().map(|object| object.key.as_str()).collect_vec())?;
     }
     let hidden_objects = candidates.objects.extract_if(.., |object| matcher.is_hidden(&object.key)).collect_vec();

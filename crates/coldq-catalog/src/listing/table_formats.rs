@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::listing::job_logs::{JOB_ENTRY_PREFIXES, refuse_job_outputs};
 use crate::listing::objects::has_parquet_extension;
 use crate::{CatalogError, Result};
 
@@ -123,7 +124,19 @@ pub async fn find_logs(store: &dyn ObjectStore, bucket: &str, objects: &[ObjectS
 pub(crate) struct EnclosingLogs {
     pub logs: Vec<TableLog>,
     /// The first prefix of a possible log that a policy does not allow to list.
-    pub denied_prefix: Option<ObjectLocation>,
+    denied_prefix: Option<ObjectLocation>,
+    /// What the probes have listed.
+    objects: Vec<ObjectSummary>,
+}
+
+impl EnclosingLogs {
+    /// Fails if a log that is denied, or a Spark job's, may exclude one of `files`, which are a part of `listing`.
+    pub fn refuse_unread_logs(&self, bucket: &str, listing: &[ObjectSummary], files: &[ObjectSummary]) -> Result<()> {
+        match &self.denied_prefix {
+            Some(prefix) if !files.is_empty() => Err(CatalogError::LogListingDenied(prefix.clone())),
+            _ => refuse_job_outputs(bucket, self.objects.iter().chain(listing), files),
+        }
+    }
 }
 
 /// Returns the logs of the tables that contain `prefix`, apart from those that a listing of `prefix` shows.
@@ -142,7 +155,8 @@ pub(crate) async fn probe_enclosing_logs(store: &dyn ObjectStore, prefix: &Objec
     for root_length in std::iter::once(0).chain(prefix.key.match_indices('/').map(|(index, _)| index + 1)) {
         let (root, path) = prefix.key.split_at(root_length);
         let may_be_in_iceberg_data = path.starts_with("data/") || "data".starts_with(path);
-        let names = LOG_PREFIXES.into_iter().chain(may_be_in_iceberg_data.then_some("metadata/"));
+        let names =
+            LOG_PREFIXES.into_iter().chain(JOB_ENTRY_PREFIXES).chain(may_be_in_iceberg_data.then_some("metadata/"));
         log_prefixes.extend(names.filter(|_| !path.is_empty()).map(|name| (root, name)));
     }
     let list_log = |(root, name): (&str, &str)| {
@@ -150,14 +164,16 @@ pub(crate) async fn probe_enclosing_logs(store: &dyn ObjectStore, prefix: &Objec
         async move {
             match store.list_page(&location, None, LISTED_ENTRY_COUNT).await {
                 // A policy may allow listing only `prefix`.
-                Err(error) if error.is_access_denied() => Ok((Vec::new(), Some(location))),
-                page => Ok::<_, CatalogError>((find_logs(store, &prefix.bucket, &page?.objects).await?, None)),
+                Err(error) if error.is_access_denied() => Ok((Vec::new(), Some(location), Vec::new())),
+                Err(error) => Err(CatalogError::from(error)),
+                Ok(page) => Ok((find_logs(store, &prefix.bucket, &page.objects).await?, None, page.objects)),
             }
         }
     };
-    let listings = log_prefixes.into_iter().map(list_log).collect_vec();
-    let (logs, denied_prefixes): (Vec<_>, Vec<_>) = try_join_all(listings).await?.into_iter().unzip();
-    Ok(EnclosingLogs { logs: logs.concat(), denied_prefix: denied_prefixes.into_iter().flatten().next() })
+    let listings = try_join_all(log_prefixes.into_iter().map(list_log).collect_vec()).await?;
+    let (logs, denied_prefixes, objects): (Vec<_>, Vec<_>, Vec<_>) = listings.into_iter().multiunzip();
+    let denied_prefix = denied_prefixes.into_iter().flatten().next();
+    Ok(EnclosingLogs { logs: logs.concat(), denied_prefix, objects: objects.concat() })
 }
 
 /// Fails if one of `files` is in the directory of one of `logs`.

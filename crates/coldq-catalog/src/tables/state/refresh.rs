@@ -204,10 +204,29 @@ impl TableState {
         };
         remove_repeated_descriptions(&mut promoted_files);
         check_promoted_types(&promoted_files, columns.iter().filter(has_new_type))?;
+        columns.iter().try_for_each(|column| self.check_promoted_directories(column))?;
         self.absent_columns =
             declared_columns.filter(|column| find_column(&columns, &column.name).is_none()).cloned().collect();
         self.columns = columns;
         Ok(())
+    }
+
+    /// Fails if `column` becomes a partition column, and a promoted file lacks the value in the directory of its source.
+    fn check_promoted_directories(&self, column: &TableColumn) -> Result<()> {
+        let is_same_partition = |old: &TableColumn| old.is_partition && old.name.eq_ignore_ascii_case(&column.name);
+        if !column.is_partition || self.columns.iter().any(is_same_partition) {
+            return Ok(());
+        }
+        let parts = (self.promoted_parts.iter()).filter(|part| {
+            !part.file_keys.is_empty() && !part.columns.iter().any(|old| is_same_partition(&old.column))
+        });
+        let mut sources = parts.flat_map(|part| &part.sources).map(|indexed| &indexed.file);
+        match sources.find(|file| !file.is_written() && column.is_in_directory(file.get_partition_path())) {
+            Some(file) => {
+                Err(CatalogError::PromotedWithoutPartition { column: column.name.clone(), key: file.key.clone() })
+            }
+            None => Ok(()),
+        }
     }
 
     /// Drops the parts that are invalid or have a damaged file. Fails if the scan list would gain an archived file, or
