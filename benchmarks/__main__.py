@@ -3,7 +3,7 @@
 import sys
 from argparse import ArgumentParser
 
-from benchmarks import cost_accuracy, local, wide_join
+from benchmarks import cost_accuracy, local, tpc, wide_join
 from benchmarks.archive import command as archive
 from benchmarks.cluster import command as cluster
 from benchmarks.peers import command as peers
@@ -12,6 +12,7 @@ from harness.process import CommandError
 COMMANDS = {
     "run": local,
     "peers": peers,
+    "tpc": tpc,
     "wide-join": wide_join,
     "cluster": cluster,
     "cost": cost_accuracy,

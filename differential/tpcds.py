@@ -1,6 +1,5 @@
-"""Compares the TPC-DS queries with DuckDB. Data and texts come from a PyPI package: the repository holds no copy."""
+"""Compares the TPC-DS queries with DuckDB."""
 
-import json
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -8,28 +7,20 @@ from concurrent.futures import ThreadPoolExecutor
 from harness.cloud import Cloud
 from harness.comparison import assert_tables_equal
 from harness.dataset import load_dataset
-from harness.extension import export_from_extension
-from harness.process import CommandError
+from harness.process import CACHE_DIRECTORY, CommandError
 from harness.reference import find_ordered_columns
-
-EXPORT_SCRIPT = """
-connection.execute("CALL dsdgen(sf = 1)")
-for (name,) in connection.execute("SHOW TABLES").fetchall():
-    pathlib.Path("tables", name).mkdir(parents=True, exist_ok=True)
-    connection.execute(f"COPY {name} TO 'tables/{name}/data.parquet'")
-"""
+from harness.tpcds import generate_tpcds
 
 
 def check_tpcds(cloud: Cloud, numbers: Sequence[int], worker_counts: Sequence[int], thread_count: int) -> bool:
     """Prints a line for each query and worker count, and returns true if all answers equal the reference's."""
-    queries_path = export_from_extension("tpcds", EXPORT_SCRIPT)
-    queries = json.loads(queries_path.read_text())
-    dataset = load_dataset(cloud, {path.name: path for path in queries_path.with_name("tables").iterdir()})
-    expected_tables = {number: dataset.reference.run_query(queries[str(number)]) for number in numbers}
+    queries, table_directories = generate_tpcds(CACHE_DIRECTORY / "tpcds", scale_factor=1)
+    dataset = load_dataset(cloud, table_directories)
+    expected_tables = {number: dataset.reference.run_query(queries[number]) for number in numbers}
 
     def check_query(run: tuple[int, int]) -> str:
         number, worker_count = run
-        sql, expected = queries[str(number)], expected_tables[number]
+        sql, expected = queries[number], expected_tables[number]
         try:
             result = dataset.cloud.run_query(sql, worker_count=worker_count)
             assert_tables_equal(result.table, expected, find_ordered_columns(sql, expected.column_names))

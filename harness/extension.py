@@ -21,12 +21,12 @@ print(json.dumps(dict(connection.execute("FROM {name}_queries()").fetchall())))
 """
 
 
-def export_from_extension(name: str, script: str = "") -> Path:
+def export_from_extension(name: str, script: str = "", directory: Path | None = None) -> Path:
     """Returns a JSON file with the texts by query number.
 
-    The first call in a checkout installs the extension `name`, and runs `script` in that file's directory.
+    The first call for a `directory` installs the extension `name`, and runs `script` there.
     """
-    directory = CACHE_DIRECTORY / name
+    directory = directory or CACHE_DIRECTORY / name
     directory.mkdir(parents=True, exist_ok=True)
     queries_path = directory / "queries.json"
     with (directory / "lock").open("w") as lock:
