@@ -3,7 +3,7 @@
 import sys
 from argparse import ArgumentParser
 
-from benchmarks import cost_accuracy, local, tpc, wide_join
+from benchmarks import cost_accuracy, local, sample_check, tpc, wide_join
 from benchmarks.archive import command as archive
 from benchmarks.cluster import command as cluster
 from benchmarks.peers import command as peers
@@ -15,6 +15,7 @@ COMMANDS = {
     "tpc": tpc,
     "wide-join": wide_join,
     "cluster": cluster,
+    "check-sample": sample_check,
     "cost": cost_accuracy,
     "plan-archive": archive,
 }

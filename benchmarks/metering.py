@@ -2,9 +2,11 @@
 
 import time
 import tomllib
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from operator import itemgetter
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -16,11 +18,21 @@ Figures = dict[str, float]
 
 # A duplicate starts up to 3 s after its original.
 EXIT_TIMEOUT_SECONDS = 3
+MIN_WIDE_STAGE_TASK_COUNT = 20
 
 
 def load_profile(name_or_path: str) -> dict[str, Any]:
     built_in_path = REPOSITORY_DIRECTORY / "crates/coldq-profile/profiles" / f"{name_or_path}.toml"
     return tomllib.loads((built_in_path if built_in_path.exists() else Path(name_or_path)).read_text())
+
+
+def compute_last_tenth_seconds(attempts: Sequence[Mapping[str, Any]]) -> float:
+    """Returns the time during which some wide stage had finished 90% of its tasks, but not all."""
+    end_times: dict[int, dict[int, int]] = defaultdict(dict)
+    for attempt in sorted(attempts, key=itemgetter("finish_ms")):
+        end_times[attempt["stage_index"]][attempt["task_index"]] = attempt["finish_ms"]
+    wide_stages = (sorted(tasks.values()) for tasks in end_times.values() if len(tasks) >= MIN_WIDE_STAGE_TASK_COUNT)
+    return len({ms for times in wide_stages for ms in range(times[-1 - len(times) // 10], times[-1])}) / 1000
 
 
 def read_reported_figures(statistics: Mapping[str, Any]) -> Figures:
@@ -34,6 +46,7 @@ def read_reported_figures(statistics: Mapping[str, Any]) -> Figures:
         "workers": statistics["worker_count"],
         "scanned_mb": statistics["bytes_scanned"] / 1e6,
         "exchanged_mb": statistics["bytes_exchanged"] / 1e6,
+        "last_tenth_s": compute_last_tenth_seconds(statistics["attempts"]),
     }
     stages = statistics["stages"]
     scan_index = max(range(len(stages)), key=lambda index: stages[index]["bytes_scanned"], default=None)

@@ -13,6 +13,7 @@ from benchmarks.writers import get_reference_layout
 
 QUERY_CLASSES = ("lookup", "scan", "join", "shuffle", "study")
 HELD_OUT_CLASS = "held_out"
+CONCATENATION_SQL = "FROM partials ORDER BY ALL"
 BENCHMARKS_DIRECTORY = Path(__file__).parent
 
 
@@ -46,7 +47,7 @@ class Query:
 
 def create_query(name: str, query_class: str, sql: str, rule: Mapping[str, Any]) -> Query:
     """`rule` is the query's entry in shard_merges.toml."""
-    partial_sql, merge_sql = rule.get("partial", sql), rule.get("merge", "FROM partials ORDER BY ALL")
+    partial_sql, merge_sql = rule.get("partial", sql), rule.get("merge", CONCATENATION_SQL)
     if keys := rule.get("sum_by"):
         merge_sql = f"SELECT {keys}, sum(COLUMNS(* EXCLUDE ({keys}))) FROM partials GROUP BY {keys} ORDER BY {keys}"
     if table := rule.get("split_after"):

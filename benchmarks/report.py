@@ -18,7 +18,7 @@ TARGET_P95_SECONDS = {"lookup": 1.5, "scan": 5.0, "join": 10.0, "shuffle": 10.0,
 # At 2,000 cores. A look-up's work does not grow with the cores.
 TARGET_DOLLARS = {"lookup": 0.001, "scan": 0.5, "join": 1.0, "shuffle": 1.0, "study": 1.0}
 FIGURE_NAMES = ["dollars", "cpu_s", "duckdb_cpu_s", "billed_s", "planning_s", "tail", "requests", "throttled"]
-FIGURE_NAMES += ["workers", "scanned_mb", "exchanged_mb", "roofline_s"]
+FIGURE_NAMES += ["workers", "scanned_mb", "exchanged_mb", "last_tenth_s", "roofline_s"]
 # Below this, the ratio of CPU times compares the engines' start-up.
 MIN_COMPARED_CPU_SECONDS = 2
 MIN_SLOW_QUERY_SECONDS = 4
@@ -81,6 +81,7 @@ def summarize_totals(layout_row: Row, query_rows: Sequence[Row], baseline_rows: 
         if math.isfinite(baseline["p50_s"] + row["p50_s"])
     ]
     tails = [row["tail"] for row in query_rows if row["tail"] and row["scanned_mb"] > MIN_LARGE_SCAN_MB]
+    answered_seconds = sum(row["p50_s"] for row in query_rows if math.isfinite(row["p50_s"]))
     throttled_percents = [100 * row["throttled"] / row["requests"] for row in query_rows if row["requests"]]
     return {
         **{name: value for name, value in layout_row.items() if name not in FIGURE_NAMES},
@@ -89,6 +90,7 @@ def summarize_totals(layout_row: Row, query_rows: Sequence[Row], baseline_rows: 
         "worst_planning_s": max(row["planning_s"] or 0 for row in query_rows),
         "tail": median(tails) if tails else None,
         "worst_tail": max(tails, default=None),
+        "last_tenth_percent": 100 * sum_figure("last_tenth_s") / (answered_seconds or 1),
         "billed_over_cpu": sum_figure("billed_s") / (sum_figure("cpu_s") or 1),
         "worst_throttled_percent": max(throttled_percents, default=None),
         "cpu_over_duckdb": compute_geometric_mean(cpu_ratios),

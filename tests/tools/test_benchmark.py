@@ -19,10 +19,11 @@ from benchmarks.cluster.command import PHASES
 from benchmarks.cluster.limits import PROBES
 from benchmarks.loading import generate_files
 from benchmarks.measurement import Run, RunLog
-from benchmarks.metering import load_profile
+from benchmarks.metering import compute_last_tenth_seconds, load_profile
 from benchmarks.queries import HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
 from benchmarks.report import summarize_runs
 from benchmarks.roofline import MachineLimits, Roofline
+from benchmarks.sample_check import check_sampled_runs
 from benchmarks.workload import Workload
 from benchmarks.writers import get_reference_layout
 from harness.comparison import assert_tables_equal
@@ -84,6 +85,29 @@ def test_wrong_answers_and_errors_are_misses(tmp_path):
     assert summarize_runs(check_runs(log, lambda _: None))["unchecked"] == 4
 
 
+@pytest.mark.parametrize(
+    ("results", "expected_errors"),
+    [([[1, 2], [1, 2]], [False, False]), ([[1, 2], [1, 3]], [False, True]), ([[0, 2], [0, 2]], [True, True])],
+)
+def test_sample_check_compares_runs_with_the_sample_and_with_each_other(tmp_path, results, expected_errors):
+    query, log = Query("one", "scan", "SELECT symbol, x FROM t", "", ""), RunLog(tmp_path)
+    for index, values in enumerate(results):
+        result = pa.table({"symbol": ["A", "B"], "x": values})
+        log.append_run(Run(query, "sorted", 0, statistics={"query_id": index}), result)
+    runs = check_sampled_runs(log, {query: pa.table({"symbol": ["A"], "x": [1]})}, ["A"])
+    assert [run.error is not None for run in runs] == expected_errors
+
+
+def test_last_tenth_counts_overlapping_wide_stages_once():
+    end_times = [[100] * 18 + [200, 600], [400] * 18 + [500, 900], [0, 5000]]
+    attempts = [
+        {"stage_index": stage_index, "task_index": task_index, "finish_ms": finish_ms}
+        for stage_index, times in enumerate(end_times)
+        for task_index, finish_ms in enumerate(times)
+    ]
+    assert compute_last_tenth_seconds(attempts) == 0.8
+
+
 def test_roofline_reads_whole_files_only_when_the_prefix_rate_is_the_limit():
     [query] = WORKLOAD.bind_queries(load_queries(["effective_spread"]), 0)
 
@@ -121,6 +145,11 @@ def test_benchmark_command_reports_each_class_and_layout(tmp_path):
     for row in rows:
         assert (row["runs"], row["misses"], row["unchecked"]) == (1, 0, 0)
         assert row["dollars"] > 0 and row["cpu_s"] > 0 and row["p50_over_roofline"] > 0
+    [runs_directory] = (tmp_path / "runs").iterdir()
+    run_benchmark_command(
+        *("check-sample", runs_directory, "--directory", tmp_path, "--shard-index", 0, "--shard-count", 1),
+        *("--quotes-per-day", 50_000, "--symbols", 50, "--days", 2),
+    )
 
 
 def test_real_size_benchmark_alternates_the_clients_and_workers_of_two_binaries(tmp_path):
