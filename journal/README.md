@@ -13,6 +13,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [The tail of a large scan](tails.md)
 - [Widths from committed sizes](adaptive-execution.md)
 - [Control traffic](control-traffic.md)
+- [Leases, false replacements and short timeouts](leases.md)
 - [A detached query that loses its machine](detached-watchdog.md)
 - [The fixed latency of a narrow query](fixed-latency.md)
 - [Limits, clocks and reused environments](limits-and-reuse.md)

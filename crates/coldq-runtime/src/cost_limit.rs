@@ -46,6 +46,7 @@ struct CostSample {
     age: Duration,
     dollars_per_second: f64,
     planned_worker_count: u32,
+    running_coordinator_count: u32,
     /// From the outcome until the workers exit. Their requests can be slow while those of the checking process are not.
     stop_delay: Duration,
 }
@@ -78,7 +79,6 @@ impl Query {
             (project_fixed_usage(self), 1.0),
             (self.plan.planning_usage, 1.0),
             (LOST_INVOCATION_USAGE, if is_replacement { self.plan.count_coordinators().into() } else { 0.0 }),
-            (COORDINATOR_EXIT_USAGE, self.plan.count_coordinators().into()),
         ];
         let fixed_dollars = Usage::sum_scaled(&fixed_usages).compute_cost_dollars()
             + STOP_REQUEST_DOLLARS.min(limit_dollars * MAX_STOP_REQUEST_FRACTION);
@@ -119,6 +119,7 @@ impl Query {
                         age,
                         dollars_per_second,
                         planned_worker_count: self.plan.count_workers(),
+                        running_coordinator_count: census.running_worker_count.min(self.plan.count_coordinators()),
                         stop_delay,
                     };
                     is_pending = false;
@@ -131,7 +132,10 @@ impl Query {
                     .max(rate * census_delay.min(MAX_STOP_DELAY).as_secs_f64() / 2.0);
                 // Nothing shows that any worker ran before this process did.
                 let unobserved_time = self.get_age().saturating_sub(sample.age.max(first_age)).min(HEARTBEAT_TIMEOUT);
-                let dollars = fixed_dollars + sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
+                let exit_dollars =
+                    COORDINATOR_EXIT_USAGE.compute_cost_dollars() * f64::from(sample.running_coordinator_count);
+                let dollars =
+                    fixed_dollars + exit_dollars + sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
                 if dollars > limit_dollars {
                     let message = format!(
                         "the query was stopped at a cost of ${dollars:.6}, above its limit of ${limit_dollars}"

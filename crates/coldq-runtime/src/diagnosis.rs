@@ -50,23 +50,35 @@ struct TaskReport {
 
 pub async fn diagnose_query(query: &Query, timeout: Duration) -> Diagnosis {
     let mut findings = Findings::default();
-    update_findings(query, &mut findings, Instant::now() + timeout).await;
+    if !timeout.is_zero() {
+        update_findings(query, &mut findings, Instant::now() + timeout).await;
+    }
     summarize_findings(query, findings).await
 }
 
-/// Returns by the time at which the timeout is due. It sends no request until that is near.
-pub async fn diagnose_timeout(query: &Query) -> Diagnosis {
-    let (plan, mut findings) = (&query.plan, Findings::default());
+/// Returns with `timeout_due`. It sends no request until the timeout is near.
+pub async fn diagnose_timeout(query: &Query, timeout_due: impl Future<Output = ()>) -> Diagnosis {
+    let mut findings = Findings::default();
+    tokio::select! {
+        biased;
+        never = watch_until_timeout(query, &mut findings).then(|()| std::future::pending()) => never,
+        () = timeout_due => {}
+    }
+    summarize_findings(query, findings).await
+}
+
+async fn watch_until_timeout(query: &Query, findings: &mut Findings) {
+    let plan = &query.plan;
     let get_remaining_time = || query.platform.get_time_until(plan.get_timeout_unix_ms());
     let duration = Duration::from_millis(plan.get_timeout_unix_ms().saturating_sub(plan.started_unix_ms));
     let mut lead_time = MAX_LEAD_TIME.min(duration / 4);
     loop {
         let is_last = lead_time < DIAGNOSIS_TIMEOUT * 2;
         sleep(get_remaining_time().saturating_sub(if is_last { DIAGNOSIS_TIMEOUT } else { lead_time })).await;
-        update_findings(query, &mut findings, Instant::now() + get_remaining_time()).await;
+        update_findings(query, findings, Instant::now() + get_remaining_time()).await;
         // Further requests would compete with the commit of the timeout.
         if is_last || get_remaining_time().is_zero() {
-            return summarize_findings(query, findings).await;
+            return;
         }
         lead_time = lead_time.min(get_remaining_time() * 2) / LEAD_TIME_DIVISOR;
     }
@@ -75,11 +87,12 @@ pub async fn diagnose_timeout(query: &Query) -> Diagnosis {
 /// Keeps the earlier findings for whatever it cannot read by `deadline`.
 async fn update_findings(query: &Query, findings: &mut Findings, deadline: Instant) {
     let Ok(Ok(listing)) = timeout_at(deadline, list_query(query)).await else { return };
+    findings.listing.get_or_insert_with(|| listing.clone());
     // The query keeps the latest census, which may be one of the cost limit.
     let update_census = timeout_at(deadline, take_census(query, &listing)).map(drop);
     futures::join!(update_census, read_reports(query, &listing.commits, &mut findings.reports, deadline));
     // The earlier listing is kept if time ran out, because its reports have been read.
-    if Instant::now() < deadline || findings.listing.is_none() {
+    if Instant::now() < deadline {
         findings.listing = Some(listing);
     }
 }
@@ -144,7 +157,7 @@ async fn read_reports(query: &Query, commits: &Commits, reports: &mut BTreeMap<T
         }
     }
     let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REPORT_COUNT).take_until(sleep_until(deadline));
-    reports.extend(reads.collect::<Vec<_>>().await.into_iter().flatten());
+    reads.map(|report| reports.extend(report)).collect::<()>().await;
 }
 
 async fn read_report(query: &Query, commits: &Commits, task: TaskId, output_index: u32) -> Option<TaskReport> {

@@ -11,9 +11,6 @@ use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress};
 pub const START_TIMEOUT: Duration = Duration::from_millis(1100).saturating_add(FIRST_INTERVAL);
 /// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
 pub const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
-/// If the peers get less, the work is not CPU-bound, and another worker would be no faster.
-const MIN_PEER_CPU_PERCENT: u8 = 40;
-const MIN_SLOWDOWN_FACTOR: u8 = 3;
 /// A hedged read that takes longer has waited in a queue.
 const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(400);
 /// The queues of a store's nodes differ, and may be growing.
@@ -34,7 +31,6 @@ pub struct Tolerance {
     pub margin: Duration,
     /// Multiplies each timeout.
     pub timeout_factor: u32,
-    pub peer_cpu_percent: Option<u8>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,8 +40,6 @@ pub enum Verdict {
     Silent,
     /// Writes heartbeats, but gets no response to another request.
     Stalled,
-    /// Gets a small fraction of its peers' CPU time, although its machine has idle cores.
-    Slow,
 }
 
 /// A slow LIST means that the store or the observer's machine is overloaded, which also delays heartbeats.
@@ -56,21 +50,20 @@ pub fn compute_overload_margin(list_duration: Duration) -> Duration {
 /// Returns how much later than usual a response may come, given the process's recent reads. It is zero unless one of them
 /// has waited in a queue.
 pub fn compute_congestion_margin(platform: &Platform) -> Duration {
-    platform.request_meter.read_latency.get_max_latency().saturating_sub(MAX_UNQUEUED_LATENCY) * CONGESTION_FACTOR
+    compute_queue_margin(platform.request_meter.read_latency.get_max_latency())
+}
+
+/// The same, given the `latency` of one request.
+pub fn compute_queue_margin(latency: Duration) -> Duration {
+    latency.saturating_sub(MAX_UNQUEUED_LATENCY) * CONGESTION_FACTOR
 }
 
 pub fn classify_worker(observation: Observation, tolerance: Tolerance) -> Verdict {
     let is_overdue = |delay, timeout: Duration| delay > (timeout + tolerance.margin) * tolerance.timeout_factor;
-    let is_slow = |(own, peer): (u8, u8)| peer >= MIN_PEER_CPU_PERCENT && own < peer / MIN_SLOWDOWN_FACTOR;
     match observation {
         Observation::Starting { delay } if is_overdue(delay, START_TIMEOUT) => Verdict::Silent,
         Observation::Running { lateness, .. } if is_overdue(lateness, HEARTBEAT_MARGIN) => Verdict::Silent,
         Observation::Running { progress, .. } if progress.is_stalled => Verdict::Stalled,
-        Observation::Running { progress, .. }
-            if !progress.is_contended && progress.cpu_percent.zip(tolerance.peer_cpu_percent).is_some_and(is_slow) =>
-        {
-            Verdict::Slow
-        }
         _ => Verdict::Healthy,
     }
 }

@@ -1,5 +1,6 @@
 //! A worker's state, as one object that it overwrites.
 //!
+//! A heartbeat is a lease: it says how soon the next one will be stored, and observers only test whether it has expired.
 //! A supervisor reads all its children's states with one LIST: the ETag changes with every write, and the object's size
 //! encodes the state. The body serves progress displays, the cost limit and the diagnosis of a failure.
 
@@ -17,51 +18,64 @@ use crate::scratch::NONCE_LENGTH;
 
 /// The first heartbeat is written this long after the start, when it can show a slow worker.
 pub const FIRST_INTERVAL: Duration = Duration::from_millis(300);
-const MAX_INTERVAL: Duration = Duration::from_secs(10);
 /// A worker exits if one heartbeat takes this long to store, which bounds the time that it can run unobserved.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(32);
 pub const MAX_FAST_WRITE_DURATION: Duration = Duration::from_millis(250);
-/// A heartbeat announces the next one after this multiple of the interval.
-pub const INTERVAL_FACTORS: [u32; 4] = [1, 2, 4, 8];
-const MAX_NARROW_WORKER_COUNT: u32 = 1000;
-/// A CPU share is rounded down to one of these, which are half an octave apart.
-const CPU_PERCENTS: [u8; 8] = [0, 10, 14, 20, 28, 40, 56, 80];
-const PERCENT_CODE_COUNT: u64 = 1 + CPU_PERCENTS.len() as u64;
-/// Ages are rounded to steps of 6%, from 0.8 s to 20 minutes. Together the codes keep a heartbeat under 11 kB.
+/// Every lease is this times a power of two. Renewing it adds 29% to a worker's price.
+pub const MIN_LEASE: Duration = Duration::from_millis(600);
+/// The limit for a healthy worker whose task has no predicted end.
+pub const MAX_UNPREDICTED_LEASE: Duration = Duration::from_millis(2400);
+pub const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(9600);
+const MAX_LEASE_EXPONENT: u8 = 6;
+/// Ages are rounded to steps of 6%, from 0.8 s to 20 minutes. Together the codes keep a heartbeat under 22 kB.
 const MIN_END_SECONDS: f64 = 0.8;
 const TIME_CODES_PER_OCTAVE: f64 = 12.0;
 const TIME_CODE_COUNT: u64 = 128;
-/// The contention flag and the interval, or else the stalled state.
-const CONDITION_CODE_COUNT: u64 = STALLED_CODE + 1;
-const STALLED_CODE: u64 = 2 * INTERVAL_FACTORS.len() as u64;
+const FLAG_CODE_COUNT: u64 = 8 * 3;
+const LEASE_CODE_COUNT: u64 = MAX_LEASE_EXPONENT as u64 + 1;
 /// The object's size modulo this is the code of the state.
-const STATE_CODE_COUNT: u64 = 1 + CONDITION_CODE_COUNT * PERCENT_CODE_COUNT * TIME_CODE_COUNT;
+const STATE_CODE_COUNT: u64 = 1 + FLAG_CODE_COUNT * LEASE_CODE_COUNT * TIME_CODE_COUNT;
 
-/// How fast a worker advances.
+/// The longest time from one heartbeat to the next.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lease {
+    exponent: u8,
+}
+
+impl Lease {
+    /// Returns the longest lease within `max_duration`, or else the shortest.
+    pub fn round_down(max_duration: Duration) -> Self {
+        Self { exponent: (max_duration.div_duration_f64(MIN_LEASE).log2() as u8).min(MAX_LEASE_EXPONENT) }
+    }
+
+    pub fn get_duration(self) -> Duration {
+        MIN_LEASE * (1 << self.exponent)
+    }
+}
+
+/// What a LIST shows of a running worker.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct WorkerProgress {
-    /// The highest share of a CPU that the worker has had while it had work.
-    pub cpu_percent: Option<u8>,
-    /// True if it lately waited for cores that other processes used. A replacement would only add to their load.
+    pub lease: Lease,
+    /// True if it lately waited for cores that other processes used.
     pub is_contended: bool,
-    /// True if it lately neither computed nor moved data, although it had work. The contention and the interval are then not stored.
+    /// True if it lately neither computed nor moved data, although it had work.
     pub is_stalled: bool,
-    /// An index into [`INTERVAL_FACTORS`].
-    pub interval_index: u8,
+    pub is_watchdog: bool,
+    /// `Some(true)` once it has had most of a core, and `Some(false)` if it has had work but never much of one.
+    pub is_fast: Option<bool>,
     /// The age of the query at which its latest splittable task was computed, or is predicted to be.
     pub end_age: Option<Duration>,
 }
 
-/// Identifies a watchdog's heartbeat: a worker announces this interval only with an `end_age`.
-pub const WATCHDOG_PROGRESS: WorkerProgress =
-    WorkerProgress { cpu_percent: None, is_contended: false, is_stalled: false, interval_index: 2, end_age: None };
-
-impl WorkerProgress {
-    /// Returns the longest time until the next heartbeat.
-    pub fn scale_interval(self, interval: Duration) -> Duration {
-        interval * INTERVAL_FACTORS[usize::from(self.interval_index)]
-    }
-}
+pub const WATCHDOG_PROGRESS: WorkerProgress = WorkerProgress {
+    lease: Lease { exponent: 3 },
+    is_contended: false,
+    is_stalled: false,
+    is_watchdog: true,
+    is_fast: None,
+    end_age: None,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WorkerState {
@@ -110,14 +124,15 @@ pub fn encode_heartbeat(progress: Option<WorkerProgress>, body: &HeartbeatBody) 
     let code = match progress {
         None => 0,
         Some(progress) => {
-            let percent_code = CPU_PERCENTS.partition_point(|&percent| Some(percent) <= progress.cpu_percent) as u64;
             let time_code = progress.end_age.map_or(0, |age| {
                 let step_count = (age.as_secs_f64() / MIN_END_SECONDS).log2() * TIME_CODES_PER_OCTAVE;
                 (1 + step_count.round() as u64).min(TIME_CODE_COUNT - 1)
             });
-            let flags = u64::from(progress.is_contended) + 2 * u64::from(progress.interval_index);
-            let condition_code = if progress.is_stalled { STALLED_CODE } else { flags };
-            1 + condition_code + CONDITION_CODE_COUNT * (percent_code + PERCENT_CODE_COUNT * time_code)
+            let flags = u64::from(progress.is_contended)
+                + 2 * u64::from(progress.is_watchdog)
+                + 4 * u64::from(progress.is_stalled)
+                + 8 * progress.is_fast.map_or(0, |is_fast| 1 + u64::from(is_fast));
+            1 + flags + FLAG_CODE_COUNT * (u64::from(progress.lease.exponent) + LEASE_CODE_COUNT * time_code)
         }
     };
     let mut bytes = postcard::to_stdvec(body).expect("a heartbeat is serializable");
@@ -131,35 +146,30 @@ fn decode_end_age(code: u64) -> Option<Duration> {
 }
 
 fn decode_state(object_size: u64) -> WorkerState {
-    let (code, condition_code) = match object_size % STATE_CODE_COUNT {
+    let (code, flags) = match object_size % STATE_CODE_COUNT {
         _ if object_size == NONCE_LENGTH as u64 => return WorkerState::Claimed,
         0 => return WorkerState::Finished,
-        code => ((code - 1) / CONDITION_CODE_COUNT, (code - 1) % CONDITION_CODE_COUNT),
+        code => ((code - 1) / FLAG_CODE_COUNT, (code - 1) % FLAG_CODE_COUNT),
     };
     WorkerState::Running(WorkerProgress {
-        cpu_percent: (code % PERCENT_CODE_COUNT).checked_sub(1).map(|index| CPU_PERCENTS[index as usize]),
-        end_age: decode_end_age(code / PERCENT_CODE_COUNT),
-        is_contended: condition_code & 1 != 0,
-        interval_index: (condition_code % STALLED_CODE / 2) as u8,
-        is_stalled: condition_code == STALLED_CODE,
+        lease: Lease { exponent: (code % LEASE_CODE_COUNT) as u8 },
+        end_age: decode_end_age(code / LEASE_CODE_COUNT),
+        is_contended: flags & 1 != 0,
+        is_watchdog: flags & 2 != 0,
+        is_stalled: flags & 4 != 0,
+        is_fast: (flags >= 8).then_some(flags >= 16),
     })
 }
 
+/// Returns the lease of a task without a predicted end, so that noticing its loss takes a fraction of its age.
+pub fn compute_heartbeat_interval(task_age: Duration) -> Duration {
+    Lease::round_down((task_age * 2 / 3).min(MAX_UNPREDICTED_LEASE)).get_duration()
+}
+
 impl Query {
-    /// The interval grows with the query's age, so that noticing a lost worker delays any query by a similar fraction.
-    /// A wide query has longer intervals, because it has a request budget.
+    /// Returns the interval of a task that is as old as the query.
     pub fn get_heartbeat_interval(&self) -> Duration {
-        self.compute_heartbeat_interval(self.get_age())
-    }
-
-    pub fn find_heartbeat_interval(&self, unix_ms: u64) -> Duration {
-        self.compute_heartbeat_interval(self.convert_to_age(unix_ms))
-    }
-
-    pub fn compute_heartbeat_interval(&self, query_age: Duration) -> Duration {
-        let is_wide = self.plan.peak_worker_count > MAX_NARROW_WORKER_COUNT;
-        let (divisor, min_interval) = if is_wide { (4, FIRST_INTERVAL * 2) } else { (6, FIRST_INTERVAL) };
-        (query_age / divisor).clamp(min_interval, MAX_INTERVAL)
+        compute_heartbeat_interval(self.get_age())
     }
 
     pub fn locate_heartbeat(&self, worker_index: u32, generation: u32) -> ObjectLocation {
@@ -235,8 +245,7 @@ impl Query {
 
     /// Decides from one observation, with a margin for S3's timestamps, which are in whole seconds.
     pub fn is_heartbeat_recent(&self, progress: WorkerProgress, written_unix_ms: u64) -> bool {
-        let interval = self.find_heartbeat_interval(written_unix_ms + 1000);
-        let max_age = progress.scale_interval(interval) + interval + Duration::from_secs(1);
+        let max_age = progress.lease.get_duration() + FIRST_INTERVAL + Duration::from_secs(1);
         self.platform.get_time_since(written_unix_ms) < max_age
     }
 }

@@ -34,10 +34,12 @@ const FREE_GENERATION_INTERVAL: Duration = Duration::from_mins(12);
 pub enum PermitKind {
     Replacement,
     Helpers,
+    /// Lets a supervisor act promptly on a verdict. More verdicts than faults explain have a common cause: overload.
+    Verdict,
 }
 
 /// For each [`PermitKind`], the permits that one process has drawn or listed.
-pub type UsedPermits = [Mutex<BTreeSet<u32>>; 2];
+pub type UsedPermits = [Mutex<BTreeSet<u32>>; 3];
 
 impl Query {
     pub fn needs_permit(&self, worker_index: u32, generation: u32) -> bool {
@@ -50,6 +52,7 @@ impl Query {
         let permit_count = match kind {
             PermitKind::Replacement => self.plan.count_workers() / 4 + 16,
             PermitKind::Helpers => self.plan.count_workers() / 4 + 8,
+            PermitKind::Verdict => self.plan.count_workers() / 50 + 8,
         };
         let used_indices = self.used_permits[kind as usize].lock();
         (0..permit_count).filter(|index| !used_indices.contains(index)).collect()

@@ -13,8 +13,19 @@ use coldq_protocol::{Deployment, FailureKind, Outcome, QueryFailure, QueryId, de
 use tokio::time::sleep;
 
 use crate::diagnosis::{DIAGNOSIS_TIMEOUT, diagnose_query, diagnose_timeout};
+use crate::plan::Plan;
 use crate::query::Query;
 use crate::{Platform, RuntimeError};
+
+/// The commit of a timeout is a PUT, and a GET if it loses. It gets this multiple of the slowest recent read.
+const COMMIT_LATENCY_FACTOR: u32 = 6;
+/// How often the time of the timeout is computed again once it is near.
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns the most that a slow store can take from a timeout of `timeout_ms`, for the commit of that timeout.
+fn compute_max_commit_ms(timeout_ms: u64) -> u64 {
+    (2000 + timeout_ms / 20).min(timeout_ms)
+}
 
 pub async fn read_outcome(
     platform: &Platform,
@@ -79,22 +90,38 @@ impl Query {
         Ok(committed)
     }
 
+    /// Returns true if the timeout is due, or if the store is so slow that its commit needs the time until the deadline.
+    pub fn is_timeout_due(&self) -> bool {
+        let Plan { started_unix_ms, deadline_unix_ms, .. } = self.plan;
+        let commit_duration = self.platform.request_meter.read_latency.get_max_latency() * COMMIT_LATENCY_FACTOR;
+        let commit_ms =
+            compute_max_commit_ms(deadline_unix_ms - started_unix_ms).min(commit_duration.as_millis() as u64);
+        self.platform.get_unix_ms() >= self.plan.get_timeout_unix_ms().min(deadline_unix_ms - commit_ms)
+    }
+
+    pub async fn wait_until_timeout_due(&self) {
+        let Plan { started_unix_ms, deadline_unix_ms, .. } = self.plan;
+        let earliest_unix_ms = deadline_unix_ms - compute_max_commit_ms(deadline_unix_ms - started_unix_ms);
+        sleep(self.platform.get_time_until(earliest_unix_ms)).await;
+        while !self.is_timeout_due() {
+            sleep(TIMEOUT_CHECK_INTERVAL.min(self.platform.get_time_until(self.plan.get_timeout_unix_ms()))).await;
+        }
+    }
+
     /// Returns when the timeout is due, with the diagnosis ready, so that the time until the deadline is left for the commit.
     pub async fn wait_for_timeout(&self) {
-        let get_remaining_time = || self.platform.get_time_until(self.plan.get_timeout_unix_ms());
         // A client that opens an overdue query has no deadline to meet.
         if self.platform.get_unix_ms() < self.plan.deadline_unix_ms {
             // Another failure may be diagnosed meanwhile, and must not wait for this one.
-            let diagnosis = diagnose_timeout(self).await;
+            let diagnosis = diagnose_timeout(self, self.wait_until_timeout_due()).await;
             self.diagnosis.set(diagnosis).ok();
         }
-        sleep(get_remaining_time()).await;
     }
 
     pub async fn commit_failure(&self, mut failure: QueryFailure) -> Result<CommittedOutcome, RuntimeError> {
-        let remaining_time = self.platform.get_time_until(self.plan.deadline_unix_ms);
-        let timeout =
-            if remaining_time.is_zero() { DIAGNOSIS_TIMEOUT } else { DIAGNOSIS_TIMEOUT.min(remaining_time / 4) };
+        let is_overdue = self.platform.get_unix_ms() >= self.plan.deadline_unix_ms;
+        let remaining_time = self.platform.get_time_until(self.plan.get_timeout_unix_ms());
+        let timeout = if is_overdue { DIAGNOSIS_TIMEOUT } else { DIAGNOSIS_TIMEOUT.min(remaining_time) };
         let diagnosis = self.diagnosis.get_or_init(|| diagnose_query(self, timeout)).await;
         if failure.kind == FailureKind::Timeout {
             failure.message.extend(diagnosis.causes.iter().flat_map(|cause| ["; ", cause]));

@@ -15,11 +15,11 @@ use serde::{Deserialize, Serialize};
 use crate::client::{FIRST_POLL_AGE, compute_poll_interval};
 use crate::client_lease::{FIRST_RENEWAL_AGE, compute_renewal_interval};
 use crate::failure_detector::START_TIMEOUT;
-use crate::heartbeat::{FIRST_INTERVAL, INTERVAL_FACTORS};
+use crate::heartbeat::{FIRST_INTERVAL, MIN_LEASE, compute_heartbeat_interval};
 use crate::plan::{Phase, TaskId};
 use crate::platform::find_median;
 use crate::query::Query;
-use crate::supervisor::{LISTS_PER_HEARTBEAT, get_first_list_delay};
+use crate::supervisor::{LIST_INTERVAL, get_first_list_delay};
 
 pub const fn create_usage(worker_seconds: f64, read_request_count: u64, write_request_count: u64) -> Usage {
     Usage {
@@ -186,9 +186,9 @@ fn count_repetitions(ages: Range<Duration>, get_interval: impl Fn(Duration) -> D
 }
 
 /// A supervisor lists once in each interval, and more often the more of its children are due.
-fn count_lists(query: &Query, ages: Range<Duration>, child_count: usize) -> f64 {
-    let list_count = (child_count as u32 / 4).clamp(1, LISTS_PER_HEARTBEAT);
-    count_repetitions(ages, |age| query.compute_heartbeat_interval(age) / list_count + LIST_LATENCY)
+fn count_lists(ages: Range<Duration>, child_count: usize) -> f64 {
+    let get_pause = |age| (compute_heartbeat_interval(age) / (child_count as u32).max(1)).max(LIST_INTERVAL);
+    count_repetitions(ages, |age| get_pause(age) + LIST_LATENCY)
 }
 
 /// Returns the requests of a client that has waited until the query's age is `end_age`.
@@ -196,7 +196,7 @@ pub fn project_client_usage(query: &Query, end_age: Duration) -> Usage {
     let plan = &query.plan;
     let first_poll_age = if plan.is_only_worker_raced() { FIRST_POLL_AGE } else { Duration::ZERO };
     let read_count = count_repetitions(first_poll_age..end_age, |age| compute_poll_interval(age) + POLL_DELAY);
-    let list_count = count_lists(query, get_first_list_delay(plan)..end_age, plan.list_children(None).len());
+    let list_count = count_lists(get_first_list_delay(plan)..end_age, plan.list_children(None).len());
     let signal_count = plan.list_running_signals().len() as u64;
     // Each renewal of the lease is a PUT and a check for the outcome.
     let lease_count = count_repetitions(FIRST_RENEWAL_AGE..end_age, compute_renewal_interval).ceil();
@@ -264,13 +264,10 @@ impl Projection<'_> {
         let end_ms = child_ends.chain([task_end_ms, self.find_residence_end_ms(key)]).fold(idle_ms, u32::max);
         let idle_ages = self.get_age(idle_ms)..self.get_age(end_ms);
         let heartbeat_count = count_repetitions(idle_ages.clone(), |age| {
-            self.query.compute_heartbeat_interval(age) * INTERVAL_FACTORS[1]
+            compute_heartbeat_interval(age - idle_ages.start).max(MIN_LEASE * 2)
         });
-        let list_count = if is_coordinator || !children.is_empty() {
-            count_lists(self.query, idle_ages, children.len())
-        } else {
-            0.0
-        };
+        let list_count =
+            if is_coordinator || !children.is_empty() { count_lists(idle_ages, children.len()) } else { 0.0 };
         parts.push((create_usage(0.0, 0, 1), heartbeat_count + list_count));
         parts.push((create_usage(1.0, 3, 0), f64::from(end_ms - idle_ms) / 1e3));
         if is_coordinator {

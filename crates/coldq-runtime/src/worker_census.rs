@@ -28,7 +28,10 @@ use crate::call_log::{CallSummary, MAX_REGISTRATION_DURATION};
 use crate::client_lease::compute_renewal_interval;
 use crate::failure_detector::START_TIMEOUT;
 use crate::final_usage::InvocationEstimate;
-use crate::heartbeat::{HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, WorkerProgress, WorkerState};
+use crate::heartbeat::{
+    HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, MAX_RENEWAL_INTERVAL, WorkerProgress, WorkerState,
+    compute_heartbeat_interval,
+};
 use crate::plan::TaskId;
 use crate::platform::find_median;
 use crate::query::Query;
@@ -83,7 +86,7 @@ impl WorkerCensus {
 pub type Commits = BTreeMap<TaskId, ObjectSummary>;
 
 /// A query's heartbeats and commits, within the phases that its plan has after the call.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct QueryListing {
     /// `None` if the store has not answered.
     heartbeats: Option<Vec<Heartbeat>>,
@@ -131,7 +134,7 @@ struct Liveness<'a> {
 
 /// Returns the longest time that a worker is charged for after a heartbeat.
 fn get_max_silence(query: &Query, seen_unix_ms: u64) -> Duration {
-    query.find_heartbeat_interval(seen_unix_ms) + HEARTBEAT_TIMEOUT
+    compute_heartbeat_interval(query.convert_to_age(seen_unix_ms)) + HEARTBEAT_TIMEOUT
 }
 
 fn must_have_exited(query: &Query, seen_unix_ms: u64) -> bool {
@@ -215,7 +218,12 @@ impl<'a> Liveness<'a> {
         let now_unix_ms = query.platform.get_unix_ms().min(query.plan.deadline_unix_ms);
         let [age, duration] = [now_unix_ms, end_unix_ms.unwrap_or(now_unix_ms)]
             .map(|unix_ms| Duration::from_millis(unix_ms.saturating_sub(seen_unix_ms)));
-        let interval = query.find_heartbeat_interval(seen_unix_ms);
+        let interval = match heartbeat.state {
+            WorkerState::Running(progress) if end_unix_ms.is_none() => {
+                progress.lease.get_duration().min(MAX_RENEWAL_INTERVAL)
+            }
+            _ => compute_heartbeat_interval(query.convert_to_age(seen_unix_ms)),
+        };
         let max_duration = get_max_silence(query, seen_unix_ms);
         let seconds = duration.min(max_duration).mul_f64(probability).max(age.min(interval / 2)).as_secs_f64();
         (seconds, if end_unix_ms.is_none() && duration < max_duration { probability } else { 0.0 })
@@ -318,7 +326,7 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
         };
         unrecorded_seconds += body.calls.unrecorded_duration.as_secs_f64() * weight;
         let process_count = f64::from(1 + body.running_helper_count);
-        let usage_per_second = if class == WorkerClass::Overdue { OVERDUE_USAGE } else { create_usage(1.0, 0, 0) };
+        let usage_per_second = if class == WorkerClass::Overdue { OVERDUE_USAGE } else { create_usage(1.0, 2, 0) };
         invocations.push(InvocationEstimate {
             worker_index: heartbeat.worker_index,
             generation: heartbeat.generation,

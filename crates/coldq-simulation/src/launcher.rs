@@ -200,6 +200,8 @@ impl Call {
         let pause_delay = draw_fault(faults.pause_probability, faults.pause_window_seconds);
         let WorkerName { worker_index, generation, role } =
             serde_json::from_slice::<PayloadView<_>>(&self.payload).map_err(|error| error.to_string())?.content;
+        let planned_pause = world.lock_state().faults.worker_pause.filter(|&(index, _)| index == worker_index);
+        let pause_delay = pause_delay.or_else(|| planned_pause?.1.checked_duration_since(started_at));
         let is_slow = world.draw_bool(faults.slow_probability)
             && (generation == 0 || !world.lock_state().faults.are_replacements_fast)
             || generation == 0 && world.lock_state().faults.slow_worker_index == Some(worker_index);

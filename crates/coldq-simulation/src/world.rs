@@ -33,6 +33,8 @@ pub struct Faults {
     pub partition_probability: f64,
     /// Every worker that runs at this time is killed.
     pub kill_time: Option<Instant>,
+    /// The invocations of the worker with this index that run at this time are paused.
+    pub worker_pause: Option<(u64, Instant)>,
     /// Workers share these. If there is none, every worker has a core of its own.
     pub machines: Vec<Arc<Machine>>,
     /// Each task that waits for a core adds this to the mean latency of the store requests from its machine, as if its

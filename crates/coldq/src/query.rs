@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -217,10 +217,21 @@ impl QueryArgs {
     }
 }
 
+const MAX_STARTUP_TIME: Duration = Duration::from_secs(1);
+
+/// Returns how long the main thread has run or waited for a core. On a busy machine, that is a large part of a short timeout.
+fn measure_startup_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/self/schedstat").ok()?;
+    statistics.split(' ').take(2).map(|field| field.parse().ok().map(Duration::from_nanos)).sum()
+}
+
 pub async fn run_query_command(args: QueryArgs) -> Result<()> {
+    let startup_time = measure_startup_time().unwrap_or_default();
     let sql = args.read_sql()?;
+    let mut options = QueryOptions { is_detached: args.detach, ..args.settings.create_options()? };
+    // The kernel's figures include those of a program that has replaced itself with this one.
+    options.start_time = Instant::now().checked_sub(startup_time.min(options.timeout / 3).min(MAX_STARTUP_TIME));
     let session = Session::for_one_text(Connection::from_environment()?);
-    let options = QueryOptions { is_detached: args.detach, ..args.settings.create_options()? };
     if !args.detach && !args.dry_run {
         return run_statement(&session, &sql, options, &args.reports, &InterruptListener::start()?).await;
     }

@@ -82,8 +82,8 @@ impl StatementContext<'_> {
     }
 
     /// Gives the next statement its own timeout. Fails after an interruption, so that nothing later in the text runs.
-    fn start_statement(&mut self) -> Result<()> {
-        self.options.start_time = Some(Instant::now());
+    fn start_statement(&mut self, start_time: Instant) -> Result<()> {
+        self.options.start_time = Some(start_time);
         Ok(self.options.create_deadline(self.watcher).check_can_continue()?)
     }
 
@@ -384,7 +384,7 @@ impl Session {
         mut commands: Commands<'a>,
         is_estimate: bool,
     ) -> Result<(&'a str, Command)> {
-        context.start_statement()?;
+        context.start_statement(context.options.start_time.unwrap_or_else(Instant::now))?;
         while commands.len() > 1 && !context.can_inline_definitions(&commands, is_estimate).await? {
             let (statement, command) = commands.pop_front().expect("the length is checked");
             if let Command::Create(definition @ Definition { kind, name, .. }) = &command
@@ -397,7 +397,7 @@ impl Session {
             }
             let outlasts_text = commands.iter().all(|(text, command)| command.get_query(text).is_none());
             self.run_command(context, statement, command, outlasts_text).await?;
-            context.start_statement()?;
+            context.start_statement(Instant::now())?;
         }
         let last_command = commands.pop_back().expect("the text has a statement");
         for (statement, _) in commands.iter().filter(|(_, command)| matches!(command, Command::Setting)) {

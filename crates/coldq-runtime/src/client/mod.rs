@@ -31,7 +31,6 @@ pub(crate) use self::supervision::{FIRST_POLL_AGE, compute_poll_interval};
 use crate::error::convert_to_failure;
 use crate::outcome::{create_outcome, describe_timeout, read_outcome};
 use crate::plan::{CompiledPlan, SharedPayload, compile_plan};
-use crate::platform::limit_duration;
 use crate::query::Query;
 use crate::{Platform, Policy, RuntimeError};
 
@@ -140,16 +139,19 @@ impl QueryClient {
         let CompiledPlan { plan, payload, blob_parts } =
             compile_plan(graph, &record, &request, &self.deployment, &self.policy)?;
         let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
+        // Once a worker is invoked, only a stored outcome can end the query.
+        if query.is_timeout_due() {
+            return Err(query.describe_timeout(None).into());
+        }
         let roots =
             if request.is_detached { 0..query.plan.count_coordinators() } else { query.plan.list_children(None) };
         let supervised = SupervisedQuery::launch(query.clone(), roots);
-        let timeout_unix_ms = query.plan.get_timeout_unix_ms();
         let store_record = || store_record(&query, &record, &request.input_query_ids);
         let store_query = async { futures::try_join!(store_record(), store_scratch(&query, blob_parts)).map(drop) };
-        let stored = limit_submission(platform.get_time_until(timeout_unix_ms), &request.interrupt, store_query);
+        let stored = limit_submission(query.wait_until_timeout_due(), &request.interrupt, store_query);
         let state = match stored.await {
             Err(error) => {
-                let failure = if platform.get_unix_ms() >= timeout_unix_ms {
+                let failure = if query.is_timeout_due() {
                     query.describe_timeout(None)
                 } else if request.interrupt.is_cancelled() {
                     create_cancellation()
@@ -163,8 +165,12 @@ impl QueryClient {
                 };
                 outcome.result.as_ref().map_err(Clone::clone)?;
                 // A result without a record cannot be read again.
-                let stored =
-                    limit_submission(supervised.get_commit_timeout(), &request.interrupt, store_record()).await;
+                let stored = limit_submission(
+                    tokio::time::sleep(supervised.get_commit_timeout()),
+                    &request.interrupt,
+                    store_record(),
+                )
+                .await;
                 stored.map_err(|cause| RuntimeError::OutcomeUnknown {
                     query_id: record.query_id,
                     cause: CloudError::new(cause.kind, format!("its record may be missing: {cause}")),
@@ -254,13 +260,14 @@ impl QueryClient {
 
 /// After an interruption the `requests` get a little longer, so that the cancelled query is in the history.
 async fn limit_submission(
-    duration: Duration,
+    timeout: impl Future<Output = ()>,
     interrupt: &CancellationToken,
     requests: impl Future<Output = Result<(), CloudError>>,
 ) -> Result<(), CloudError> {
     tokio::select! {
         biased;
-        result = limit_duration(duration, requests) => result,
+        result = requests => result,
+        () = timeout => Err(CloudError::new(CloudErrorKind::Transient, "no response within the timeout")),
         () = async { interrupt.cancelled().await; tokio::time::sleep(RETRY_TIMEOUT).await } => {
             Err(CloudError::new(CloudErrorKind::Transient, "no response after the interruption"))
         }

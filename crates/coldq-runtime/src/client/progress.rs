@@ -1,6 +1,7 @@
 //! A running query's progress: commits from LISTs, and usage from a sample of heartbeats.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use coldq_protocol::Usage;
 use itertools::Itertools;
@@ -25,6 +26,9 @@ pub struct StageProgress {
     pub committed_count: u32,
 }
 
+/// A census reads up to 160 heartbeats, most of which change less often than this.
+const MAX_CENSUS_AGE: Duration = Duration::from_secs(1);
+
 /// The most commits seen of each stage. The deletion of scratch must not lower them.
 #[derive(Default)]
 pub struct CommitCounts(BTreeMap<u32, u32>);
@@ -32,7 +36,11 @@ pub struct CommitCounts(BTreeMap<u32, u32>);
 impl SupervisedQuery {
     pub async fn read_progress(&self) -> Result<QueryProgress, RuntimeError> {
         let (plan, listing) = (&self.query.plan, list_query(&self.query).await?);
-        let census = take_census(&self.query, &listing).await?;
+        let last_census = self.query.last_census.lock().clone();
+        let census = match last_census {
+            Some((census, taken_at)) if taken_at.elapsed() < MAX_CENSUS_AGE => census,
+            _ => take_census(&self.query, &listing).await?,
+        };
         let decisions = plan.phases.list_phases().skip(1).map(|phase| phase.first_stage_index - 1);
         let listed_counts = listing.commits.keys().map(|task| task.stage_index).chain(decisions).counts();
         let mut counts = self.commit_counts.lock();

@@ -17,8 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::progress::CommitCounts;
 use crate::RuntimeError;
 use crate::client_lease::SINGLE_WORKER_CLEANUP_AGE;
-use crate::failure_detector::START_TIMEOUT;
-use crate::outcome::{complete_outcome, read_outcome};
+use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin};
+use crate::outcome::{CommittedOutcome, complete_outcome, read_outcome};
 use crate::query::Query;
 use crate::scratch::delete_scratch;
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
@@ -224,7 +224,8 @@ impl SupervisedQuery {
         }
         let ticks = stream::unfold(Duration::ZERO, |delay| async move {
             sleep(delay).await;
-            Some(((), compute_poll_interval(query.get_age())))
+            let congestion_interval = (compute_congestion_margin(&query.platform) / 4).min(POLL_INTERVALS.end);
+            Some(((), compute_poll_interval(query.get_age()).max(congestion_interval)))
         });
         // Without the box, the compiler cannot prove that a caller in another crate has a `Send` future.
         let mut polls = ticks.map(|()| self.find_outcome_head()).buffer_unordered(MAX_CONCURRENT_POLL_COUNT).boxed();
@@ -277,18 +278,30 @@ impl SupervisedQuery {
             commit_timeout
         };
         let is_timeout = failure.kind == FailureKind::Timeout;
-        let find_large_outcome = async {
-            sleep(commit_timeout / 3).await;
-            let head = query.platform.find_object(&self.locate_outcome(), Some(0..1)).await;
-            head.is_ok_and(|head| head.is_some_and(|head| head.object_size > MAX_SMALL_OUTCOME_BYTES))
+        let read_stored_outcome = async || {
+            let outcome = read_outcome(&query.platform, &plan.deployment, plan.query_id).await?;
+            let outcome = outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?;
+            // A failure may be this client's, whose scratch then nobody else deletes.
+            Ok(CommittedOutcome { is_own: outcome.result.is_err(), outcome })
+        };
+        // The coordinators commit the timeout too, and may get a response sooner. Returns `None` for a large outcome.
+        let find_other_outcome = async {
+            loop {
+                sleep(commit_timeout / 8).await;
+                match query.platform.find_object(&self.locate_outcome(), Some(0..1)).await {
+                    Ok(Some(head)) if head.object_size > MAX_SMALL_OUTCOME_BYTES => return None,
+                    Ok(Some(_)) => return Some(read_stored_outcome().await),
+                    _ => {}
+                }
+            }
         };
         let committed = tokio::select! {
             biased;
             committed = query.commit_failure(failure) => committed,
-            true = find_large_outcome, if is_timeout => {
-                let outcome = read_outcome(&query.platform, &plan.deployment, plan.query_id).await?;
-                return Ok(self.record_outcome(outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?).await);
-            }
+            committed = find_other_outcome, if is_timeout => match committed {
+                Some(committed) => committed,
+                None => Ok(read_stored_outcome().await?),
+            },
             duration = wait_for_commit_timeout => {
                 Err(CloudError::new(CloudErrorKind::Transient, format!("no response within {duration:.1?}")).into())
             }
@@ -298,7 +311,7 @@ impl SupervisedQuery {
             error => error,
         })?;
         if committed.is_own {
-            timeout(self.limit_to_deadline(DELETION_TIMEOUT), delete_scratch(&query.platform, plan)).await.ok();
+            timeout(self.limit_cleanup(DELETION_TIMEOUT), delete_scratch(&query.platform, plan)).await.ok();
         }
         Ok(self.record_outcome(committed.outcome).await)
     }
@@ -324,6 +337,11 @@ impl SupervisedQuery {
             .min(duration)
     }
 
+    /// Leaves most of the time until the deadline to the exit of the process, which is slow on a busy machine.
+    fn limit_cleanup(&self, duration: Duration) -> Duration {
+        self.limit_to_deadline(duration * 3) / 3
+    }
+
     async fn record_outcome(&self, outcome: Outcome) -> Outcome {
         self.launch_task.lock().take();
         self.query.ended.cancel();
@@ -336,7 +354,7 @@ impl SupervisedQuery {
             self.query.scratch.delete_unconfirmed_writes().await
         };
         let duration = if outcome.result.is_ok() { LATE_WRITE_TIMEOUT } else { DELETION_TIMEOUT };
-        timeout(self.limit_to_deadline(duration), delete_writes).await.ok();
+        timeout(self.limit_cleanup(duration), delete_writes).await.ok();
         self.outcome.lock().insert(outcome).clone()
     }
 }

@@ -2,14 +2,13 @@
 //!
 //! Every threshold is relative to the child's siblings, so that a slowdown of all workers replaces none.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use itertools::Itertools;
 use tokio::time::Instant;
 
 use crate::failure_detector::{HEARTBEAT_MARGIN, Observation, START_TIMEOUT, Tolerance, Verdict, classify_worker};
-use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerProgress, WorkerState};
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, MIN_LEASE, WorkerProgress, WorkerState};
 use crate::platform::find_median;
 
 /// Added to every timeout once a peer waits for a core. An overloaded machine delays both a worker and its requests,
@@ -28,15 +27,15 @@ const MAX_START_LATENESS: Duration = Duration::from_secs(1);
 const LATE_ARRIVAL_WINDOW: Duration = Duration::from_secs(10);
 /// By how much each heartbeat of a healthy worker can follow its schedule.
 const SCHEDULE_DRIFT: Duration = Duration::from_millis(20);
-/// Of the heartbeat interval. A heartbeat that is seen later than this after it was due is not dated back to that time.
+/// Of the shortest lease. A heartbeat that is seen later than this after it was due is not dated back to that time.
 const MAX_LIST_DELAY_FRACTION: f64 = 0.75;
 /// If many children are silent at once, the cause is more likely the store or the launcher, and timeouts grow by this.
 const COMMON_CAUSE_TIMEOUT_FACTOR: u32 = 8;
-/// If many children stall within this time, the cause is the store, and replacements would only add to its load.
-const COMMON_STALL_WINDOW: Duration = Duration::from_secs(4);
+/// A worker that has been silent for this long is replaced without a permit. It outlasts a request's timeout and its retry.
+const CERTAIN_SILENCE: Duration = Duration::from_secs(12);
 /// A task that is slow on this many workers in a row is slow by itself.
 const MAX_SLOW_GENERATION: u32 = 3;
-/// The same for an object that no worker can read. A broken machine looks idle, and so attracts replacements.
+/// An object that this many workers in a row cannot read is unreadable for all.
 const MAX_STALLED_GENERATION: u32 = 6;
 
 #[derive(Debug, Clone)]
@@ -70,14 +69,10 @@ pub struct Child {
     /// True if the supervisor has looked for that commit since the latest heartbeat.
     pub is_exit_checked: bool,
     start_delay: Option<Duration>,
-    /// The most by which a heartbeat has exceeded its interval.
-    max_lateness: Duration,
     /// The greatest lateness of a recent heartbeat of any generation, and when that one was seen.
     late_arrival: Option<(Duration, Instant)>,
     /// True if `late_arrival` is of a first heartbeat. The next heartbeat then replaces it.
     is_late_arrival_a_start: bool,
-    /// When any generation was last seen stalled.
-    stalled_at: Option<Instant>,
     progress: WorkerProgress,
 }
 
@@ -93,10 +88,8 @@ impl Child {
             has_pending_request: false,
             is_exit_checked: false,
             start_delay: None,
-            max_lateness: Duration::ZERO,
             late_arrival: None,
             is_late_arrival_a_start: false,
-            stalled_at: None,
             progress: WorkerProgress::default(),
         }
     }
@@ -114,7 +107,10 @@ impl Child {
     pub fn get_time_until_due(&self) -> Duration {
         match self.phase {
             Phase::Starting { .. } => Duration::ZERO,
-            Phase::Running { due_at, .. } => due_at + HEARTBEAT_MARGIN - Instant::now(),
+            Phase::Running { due_at, .. } => {
+                // A lease that is renewed early is dated from the LIST that finds it.
+                (due_at + HEARTBEAT_MARGIN - Instant::now()).min(MIN_LEASE.max(self.progress.lease.get_duration() / 2))
+            }
             Phase::Refused | Phase::Done => Duration::MAX,
         }
     }
@@ -143,13 +139,7 @@ impl Child {
     }
 
     /// `age` is by the store's timestamp. `list_period` is the time since the previous LIST returned.
-    pub fn observe_heartbeat(
-        &mut self,
-        heartbeat: Heartbeat,
-        age: Duration,
-        heartbeat_interval: Duration,
-        list_period: Duration,
-    ) {
+    pub fn observe_heartbeat(&mut self, heartbeat: Heartbeat, age: Duration, list_period: Duration) {
         let is_claim = heartbeat.state == WorkerState::Claimed;
         if self.is_done() || heartbeat.generation < self.generation || is_claim && matches!(self.phase, Phase::Refused)
         {
@@ -163,9 +153,6 @@ impl Child {
             if is_claim {
                 self.phase = Phase::Starting { since: first_seen_at };
             }
-        }
-        if matches!(heartbeat.state, WorkerState::Running(progress) if progress.is_stalled) {
-            self.stalled_at = Some(Instant::now());
         }
         match (&self.phase, heartbeat.state) {
             (_, WorkerState::Claimed) => {}
@@ -185,22 +172,18 @@ impl Child {
                         written_at = first_seen_at;
                     }
                     Phase::Running { due_at, .. } => {
-                        self.max_lateness = self.max_lateness.max(due_at.elapsed().saturating_sub(list_period));
                         // A worker keeps to its schedule, so the delay until this LIST does not postpone its next heartbeat.
                         // After a delay near the interval, this heartbeat can be a later one than that which was due.
-                        if due_at.elapsed() < heartbeat_interval.mul_f64(MAX_LIST_DELAY_FRACTION) {
+                        if due_at.elapsed() < MIN_LEASE.mul_f64(MAX_LIST_DELAY_FRACTION) {
                             written_at -= due_at.elapsed().saturating_sub(SCHEDULE_DRIFT).min(list_period);
                         }
                     }
                     Phase::Refused | Phase::Done => {}
                 }
                 self.is_exit_checked = false;
-                self.progress =
-                    WorkerProgress { cpu_percent: self.progress.cpu_percent.max(progress.cpu_percent), ..progress };
-                self.phase = Phase::Running {
-                    etag: heartbeat.etag,
-                    due_at: written_at + progress.scale_interval(heartbeat_interval),
-                };
+                self.progress = progress;
+                self.phase =
+                    Phase::Running { etag: heartbeat.etag, due_at: written_at + progress.lease.get_duration() };
             }
         }
     }
@@ -216,36 +199,21 @@ pub struct ListConditions {
     pub own_progress: WorkerProgress,
     /// True if the process that had to launch the children is known to have gone, which explains why many have not started.
     pub is_caller_lost: bool,
+    /// True if another process receives the children's responses, and so sees their crashes.
+    pub is_standby: bool,
 }
 
-/// Returns the indices of the children that should be replaced.
-pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<usize> {
+/// Returns the indices of the children that should be replaced, each with true if overload cannot explain its state.
+pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<(usize, bool)> {
     let start_delay = find_median(children.iter().filter_map(|child| child.start_delay)).unwrap_or_default();
-    // A child that has ended no longer adds to the load.
-    let lateness = find_median(children.iter().filter_map(|child| match child.phase {
-        Phase::Running { .. } => Some(child.max_lateness),
-        Phase::Done => Some(Duration::ZERO),
-        Phase::Starting { .. } | Phase::Refused => None,
-    }));
     // A queue at some nodes of the store delays only a minority, whose heartbeats do arrive.
     let recent_latenesses = children.iter().map(Child::get_recent_lateness);
     let queue_lateness = recent_latenesses.sorted().nth_back(1 + children.len() / 16).unwrap_or_default();
-    let lateness = lateness.max(Some(queue_lateness));
     let is_contended = conditions.own_progress.is_contended
         || children.iter().any(|child| child.progress.is_contended && child.is_running());
-    let margin = (lateness.unwrap_or_default() * LATENESS_FACTOR).max(CONTENTION_MARGIN * is_contended.into());
-    // The last workers on overloaded machines are a minority, so the median says nothing about their heartbeats.
-    let contended_children = children.iter().filter(|child| child.progress.is_contended && child.is_running());
-    let contended_lateness = find_median(contended_children.map(|child| child.max_lateness)).unwrap_or_default();
-    // The supervisor counts as a peer, and the upper median is used, so that an only child can be slow too.
-    let cpu_percents =
-        children.iter().filter_map(|child| child.progress.cpu_percent).chain(conditions.own_progress.cpu_percent);
-    let median_cpu_percent = find_median(cpu_percents.map(Reverse)).map(|median| median.0);
-
+    let margin = (queue_lateness * LATENESS_FACTOR).max(CONTENTION_MARGIN * is_contended.into());
     let classify_child = |child: &Child, timeout_factor| {
-        let own_lateness = child.max_lateness.max(contended_lateness) * child.progress.is_contended.into();
-        let margin = conditions.extra_margin + margin.max(own_lateness * LATENESS_FACTOR);
-        let mut tolerance = Tolerance { margin, timeout_factor, peer_cpu_percent: median_cpu_percent };
+        let mut tolerance = Tolerance { margin: conditions.extra_margin + margin, timeout_factor };
         let observation = match child.phase {
             Phase::Starting { since } => {
                 tolerance.margin += (start_delay * 3 + FIRST_INTERVAL).saturating_sub(START_TIMEOUT);
@@ -265,29 +233,45 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
         |child: &&Child| child.measure_lateness(conditions.listed_at) > HEARTBEAT_MARGIN + conditions.standby_delay;
     let timeout_factor =
         if children.iter().filter(is_late).count() > 1 + children.len() / 8 { COMMON_CAUSE_TIMEOUT_FACTOR } else { 1 };
-    let has_stalled = |child: &&Child| child.stalled_at.is_some_and(|time| time.elapsed() < COMMON_STALL_WINDOW);
-    let are_stalls_common = children.iter().filter(has_stalled).count() > 2 + children.len() / 6;
+    let speeds = children
+        .iter()
+        .map(|child| child.progress)
+        .chain([conditions.own_progress])
+        .filter_map(|progress| progress.is_fast);
+    let are_peers_fast = find_median(speeds.map(|is_fast| !is_fast)) == Some(false);
     let is_unlaunched = |child: &Child| {
         conditions.is_caller_lost && child.generation == 0 && matches!(child.phase, Phase::Starting { .. })
     };
     let get_timeout_factor = |child: &Child| if is_unlaunched(child) { 1 } else { timeout_factor };
     let is_straggler = |child: &Child| match classify_child(child, get_timeout_factor(child)) {
         _ if child.has_pending_request => false,
-        Verdict::Healthy => false,
+        Verdict::Healthy => {
+            are_peers_fast
+                && child.is_running()
+                && child.progress.is_fast == Some(false)
+                && child.generation < MAX_SLOW_GENERATION
+        }
         Verdict::Silent => true,
-        Verdict::Stalled => !are_stalls_common && child.generation < MAX_STALLED_GENERATION,
-        Verdict::Slow => child.generation < MAX_SLOW_GENERATION,
+        Verdict::Stalled => child.generation < MAX_STALLED_GENERATION,
     };
-    (0..children.len()).filter(|&child_index| is_straggler(&children[child_index])).collect()
+    let is_certain = |child: &Child| {
+        let may_have_crashed = !child.is_response_awaited && !conditions.is_standby && !child.progress.is_stalled;
+        may_have_crashed
+            || child.progress.is_fast == Some(false)
+            || child.measure_lateness(conditions.listed_at) > CERTAIN_SILENCE + conditions.extra_margin + margin
+    };
+    children.iter().positions(is_straggler).map(|index| (index, is_certain(&children[index]))).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::heartbeat::Lease;
 
     #[tokio::test(start_paused = true)]
     async fn late_launch_does_not_delay_the_detection_of_silent_children() {
-        let interval = Duration::from_secs(2);
+        let lease = Lease::round_down(Duration::from_millis(2400));
+        let interval = lease.get_duration();
         for (launch_seconds, heartbeat_count, silence_seconds) in [(10, 2, 4), (25, 2, 4), (25, 1, 13)] {
             let mut children = Vec::from_iter((0..8).map(|worker_index| Child::new(worker_index, Instant::now())));
             tokio::time::sleep(Duration::from_secs(launch_seconds)).await;
@@ -298,11 +282,11 @@ mod tests {
                         worker_index: child.worker_index,
                         generation: 0,
                         secondary_id: None,
-                        state: WorkerState::Running(WorkerProgress::default()),
+                        state: WorkerState::Running(WorkerProgress { lease, ..WorkerProgress::default() }),
                         etag: heartbeat_index.to_string(),
                         modified_unix_ms: 0,
                     };
-                    child.observe_heartbeat(heartbeat, Duration::ZERO, interval, Duration::ZERO);
+                    child.observe_heartbeat(heartbeat, Duration::ZERO, Duration::ZERO);
                 }
             }
             tokio::time::sleep(Duration::from_secs(silence_seconds)).await;
@@ -312,6 +296,7 @@ mod tests {
                 standby_delay: Duration::ZERO,
                 own_progress: WorkerProgress::default(),
                 is_caller_lost: false,
+                is_standby: true,
             };
             let straggler_count = find_stragglers(&children, &conditions).len();
             assert_eq!(straggler_count, 8, "launch_seconds={launch_seconds}, heartbeat_count={heartbeat_count}");
@@ -320,7 +305,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn heartbeat_that_follows_an_unseen_one_is_not_dated_back() {
-        let (interval, mut child) = (Duration::from_millis(300), Child::new(0, Instant::now()));
+        let (interval, mut child) = (MIN_LEASE, Child::new(0, Instant::now()));
         // The second LIST is slow, and returns the third heartbeat just after it was written.
         for (etag, list_period) in [("first", Duration::ZERO), ("third", interval * 2)] {
             tokio::time::sleep(list_period).await;
@@ -333,7 +318,7 @@ mod tests {
                 etag: etag.into(),
                 modified_unix_ms: 0,
             };
-            child.observe_heartbeat(heartbeat, Duration::ZERO, interval, list_period);
+            child.observe_heartbeat(heartbeat, Duration::ZERO, list_period);
         }
         assert!(!child.is_overdue(Instant::now() + interval, Duration::ZERO));
     }
@@ -347,7 +332,7 @@ mod tests {
             ..Child::new(0, now)
         };
         for (lateness_ms, is_contended, expected_indices) in
-            [(500, false, vec![0]), (500, true, vec![]), (900, true, vec![0])]
+            [(500, false, vec![(0, false)]), (500, true, vec![]), (900, true, vec![(0, false)])]
         {
             let listed_at = now + Duration::from_millis(lateness_ms);
             let conditions = ListConditions {
@@ -356,6 +341,7 @@ mod tests {
                 standby_delay: Duration::ZERO,
                 own_progress: WorkerProgress::default(),
                 is_caller_lost: false,
+                is_standby: true,
             };
             let children = [create_child(now, false), create_child(listed_at, is_contended)];
             assert_eq!(find_stragglers(&children, &conditions), expected_indices, "lateness_ms={lateness_ms}");

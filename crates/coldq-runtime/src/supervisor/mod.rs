@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use self::child::{Child, ListConditions, Phase, find_stragglers};
 use crate::error::convert_to_failure;
 use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin, compute_overload_margin};
-use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerState};
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, MIN_LEASE, WorkerState};
 use crate::launch_limit::PermitKind;
 use crate::plan::{CLIENT_CALL_INTERVAL, Plan, Reply, Role, WORKER_CALL_INTERVAL};
 use crate::query::Query;
@@ -37,7 +37,8 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 const FIRST_LIST_DELAY: Duration = Duration::from_millis(350);
 const TWIN_EXIT_DELAY: Duration = Duration::from_millis(100);
 const STANDBY_DELAY: Duration = Duration::from_millis(500);
-pub const LISTS_PER_HEARTBEAT: u32 = 3;
+/// The shortest pause between two LISTs of the children's heartbeats.
+pub const LIST_INTERVAL: Duration = Duration::from_millis(200);
 /// The budget of replacements grows by one in this time.
 const BUDGET_REFILL_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -242,8 +243,8 @@ impl Supervisor {
 
     fn get_list_interval(&self) -> Duration {
         match self.mode {
-            LaunchMode::Standby { delay } => self.query.get_heartbeat_interval() + delay / 2,
-            _ => self.query.get_heartbeat_interval() / LISTS_PER_HEARTBEAT,
+            LaunchMode::Standby { delay } => LIST_INTERVAL + delay / 2,
+            _ => LIST_INTERVAL,
         }
     }
 
@@ -254,7 +255,6 @@ impl Supervisor {
         heartbeats: Vec<Heartbeat>,
         events: &PendingEvents<'a>,
     ) {
-        let heartbeat_interval = self.query.get_heartbeat_interval();
         let list_duration = listed_at.elapsed();
         let list_period = state.listed_at.replace(listed_at).unwrap_or(listed_at).elapsed();
         state.has_reached_launcher |= !heartbeats.is_empty();
@@ -263,7 +263,7 @@ impl Supervisor {
                 state.children.binary_search_by_key(&heartbeat.worker_index, |child| child.worker_index)
             {
                 let age = self.query.platform.get_time_since(heartbeat.modified_unix_ms);
-                state.children[child_index].observe_heartbeat(heartbeat, age, heartbeat_interval, list_period);
+                state.children[child_index].observe_heartbeat(heartbeat, age, list_period);
             }
         }
         let replaced_count = state.children.iter().filter(|child| child.generation > 0).count();
@@ -288,15 +288,18 @@ impl Supervisor {
         }
         let single_worker_margin =
             if self.query.plan.worker_count == 1 { Duration::from_secs(1) } else { Duration::ZERO };
-        let extra_margin = compute_overload_margin(list_duration).max(compute_congestion_margin(&self.query.platform))
-            + single_worker_margin;
+        let overload_margin =
+            compute_overload_margin(list_duration).max(compute_congestion_margin(&self.query.platform));
+        let extra_margin = overload_margin + single_worker_margin;
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
         // A client that detaches leaves only after its launch.
         let is_caller_lost = self.parent_index.is_none()
             && !self.query.plan.is_detached
             && self.query.is_client_lost.load(Ordering::Relaxed);
         let own_progress = *self.query.progress.lock();
-        let conditions = ListConditions { listed_at, extra_margin, standby_delay, own_progress, is_caller_lost };
+        let is_standby = !standby_delay.is_zero() && !self.query.plan.is_detached && !is_caller_lost;
+        let conditions =
+            ListConditions { is_standby, listed_at, extra_margin, standby_delay, own_progress, is_caller_lost };
         let stragglers = find_stragglers(&state.children, &conditions);
         let refill_count = self.created_at.elapsed().div_duration_f64(BUDGET_REFILL_INTERVAL) as u32;
         let budget = 2 + state.children.len() as u32 / 8 + refill_count;
@@ -304,16 +307,21 @@ impl Supervisor {
         // While the launcher refuses calls, a standby would only add to them. Consumers run the missing tasks.
         let is_throttled_standby = matches!(self.mode, LaunchMode::Standby { .. }) && is_launch_throttled;
         let replaces_any_worker = self.query.plan.policy.replaces_stragglers && !is_throttled_standby;
-        for child_index in stragglers {
-            let is_needed = replaces_any_worker || state.children[child_index].worker_index < coordinator_count;
-            if is_needed && state.replacement_count < budget {
+        for (child_index, is_certain) in stragglers {
+            let child = &mut state.children[child_index];
+            let is_coordinator = child.worker_index < coordinator_count;
+            if replaces_any_worker && !is_certain && !is_coordinator {
+                events.push(self.replace_suspected_child(child_index, child));
+            } else if (replaces_any_worker || is_coordinator) && state.replacement_count < budget {
                 state.replacement_count += 1;
-                events.push(self.replace_child(child_index, &mut state.children[child_index]));
+                events.push(self.replace_child(child_index, child));
             }
         }
         let time_until_due = state.children.iter().map(Child::get_time_until_due).min().unwrap_or_default();
-        let idle_time = time_until_due.min(heartbeat_interval);
-        events.push(self.list_heartbeats(self.get_list_interval().max(list_duration).max(idle_time)));
+        let idle_time = time_until_due.min(MIN_LEASE * 2 + standby_delay);
+        events.push(
+            self.list_heartbeats(self.get_list_interval().max(list_duration).max(idle_time).max(overload_margin / 2)),
+        );
     }
 
     fn handle_response<'a>(
@@ -473,6 +481,17 @@ impl Supervisor {
             platform.find_object(&plan.locate_commit(plan.find_exit_task(worker_index)?), Some(0..1)).await.ok()?
         };
         find_commit.map(move |commit| Event::ExitChecked { child_index, has_exited: commit.is_some() }).boxed()
+    }
+
+    fn replace_suspected_child(&self, child_index: usize, child: &mut Child) -> BoxFuture<'_, Event> {
+        let (query, worker_index, generation) = (&self.query, child.worker_index, child.generation);
+        child.has_pending_request = true;
+        Box::pin(async move {
+            let is_acquired = query.acquire_permit(PermitKind::Verdict).await
+                && (!query.needs_permit(worker_index, generation + 1)
+                    || query.acquire_permit(PermitKind::Replacement).await);
+            Event::PermitDrawn { child_index, generation, is_acquired }
+        })
     }
 
     fn replace_child(&self, child_index: usize, child: &mut Child) -> BoxFuture<'_, Event> {

@@ -10,12 +10,15 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::context::Worker;
-use super::forecast::{CONTENTION_FACTOR, Forecast};
-use crate::failure_detector::compute_congestion_margin;
-use crate::heartbeat::{HeartbeatBody, INTERVAL_FACTORS, WorkerProgress};
+use super::forecast::CONTENTION_FACTOR;
+use crate::failure_detector::{compute_congestion_margin, compute_queue_margin};
+use crate::heartbeat::{
+    HeartbeatBody, Lease, MAX_RENEWAL_INTERVAL, MAX_UNPREDICTED_LEASE, MIN_LEASE, WorkerProgress,
+    compute_heartbeat_interval,
+};
 use crate::plan::TaskId;
 
-/// A shorter sample of the CPU share says more about request latency than about the machine.
+/// A shorter sample of the run queue time says more about request latency than about the machine.
 const MIN_CPU_SAMPLE_DURATION: Duration = Duration::from_millis(200);
 /// A worker is stalled if a request is older than this, and it has been inactive for as long. A hedged request on a
 /// healthy path takes under half of it.
@@ -93,12 +96,16 @@ impl Sample {
 pub struct ActivityMonitor {
     progress: WorkerProgress,
     previous: Sample,
-    /// The start of the current measurement of the CPU share.
+    /// The start of the current measurement of contention.
     cpu_sample: Sample,
+    /// The highest share of a CPU that the worker has had while it had work.
+    cpu_percent: Option<u8>,
     transferred_at: Instant,
     computed_at: Instant,
     /// Since when a task has had its inputs, and has hardly used the CPU.
     blocked_since: Instant,
+    /// The attempts at the previous measurement, and since when the worker has had just those.
+    attempts: (Vec<(TaskId, u32)>, Instant),
 }
 
 impl ActivityMonitor {
@@ -108,20 +115,22 @@ impl ActivityMonitor {
             progress: WorkerProgress::default(),
             previous: sample,
             cpu_sample: sample,
+            cpu_percent: None,
             transferred_at: sample.time,
             computed_at: sample.time,
             blocked_since: sample.time,
+            attempts: (Vec::new(), sample.time),
         }
     }
 
-    /// `heartbeat_latency` is how long the previous heartbeat took to store.
-    pub fn measure_progress(&mut self, worker: &Worker, heartbeat_latency: Duration) -> WorkerProgress {
+    /// Also returns when the lease must be renewed. `heartbeat_latency` is how long the previous heartbeat took to store.
+    pub fn measure_progress(&mut self, worker: &Worker, heartbeat_latency: Duration) -> (WorkerProgress, Duration) {
         worker.query.scratch.poll_abandoned_writes();
         let (sample, progress) = (worker.take_sample(), &mut self.progress);
         let busy_time = sample.busy_time.saturating_sub(self.cpu_sample.busy_time);
         if busy_time >= MIN_CPU_SAMPLE_DURATION {
             let cpu_fraction = (sample.usage.cpu_seconds - self.cpu_sample.usage.cpu_seconds) / busy_time.as_secs_f64();
-            progress.cpu_percent = progress.cpu_percent.max(Some((cpu_fraction * 100.0).min(100.0) as u8));
+            self.cpu_percent = self.cpu_percent.max(Some((cpu_fraction * 100.0) as u8));
             progress.is_contended =
                 sample.run_queue_time.saturating_sub(self.cpu_sample.run_queue_time) > busy_time / 2;
             self.cpu_sample = sample;
@@ -163,19 +172,41 @@ impl ActivityMonitor {
         // A split keeps the scanned rows, so it gets one heartbeat interval before the parent learns of the stall.
         progress.is_stalled =
             progress.is_stalled && !forecast.record_stall() || worker.running_attempts.is_any_lagging();
-        let (age, interval) = (worker.query.get_age(), worker.query.get_heartbeat_interval());
-        progress.end_age = forecast.predict_end_age(age);
-        let speedup = if progress.is_contended { CONTENTION_FACTOR } else { 1 };
-        let list_intervals = || INTERVAL_FACTORS.iter().map(|&factor| interval * factor);
-        progress.interval_index = match progress.end_age.and_then(|end_age| end_age.checked_sub(age)) {
-            _ if progress.is_stalled => 0,
-            // A loss delays nothing if it is noticed one recovery before the end.
-            Some(remaining_time) => list_intervals()
-                .rposition(|interval| interval + RECOVERY_DURATION <= remaining_time / speedup)
-                .unwrap_or(0) as u8,
-            None => u8::from(is_waiting || matches!(*forecast, Forecast::Running(_))),
+        // A replacement would discard the work of the helpers.
+        let is_dividing = worker.count_running_helpers() > 0;
+        progress.is_stalled &= !is_dividing;
+        progress.is_fast = match self.cpu_percent {
+            Some(40..) => Some(true),
+            Some(..20) if !is_dividing && !progress.is_contended && congestion_margin.is_zero() => Some(false),
+            _ => None,
         };
-        *progress
+        let age = worker.query.get_age();
+        progress.end_age = forecast.predict_end_age(age);
+        let remaining_time = progress.end_age.and_then(|end_age| end_age.checked_sub(age));
+
+        let attempts = worker.running_attempts.list_attempts();
+        if attempts != self.attempts.0 {
+            self.attempts = (attempts, previous.time);
+        }
+        let task_age = self.attempts.1.elapsed();
+        // Half of the estimate stands in for a prediction.
+        let typical_duration = self.attempts.0.first().map(|(task, _)| worker.get_typical_duration(task.stage_index));
+        let is_long = typical_duration.is_some_and(|duration| duration / 2 > MIN_LEASE + task_age);
+        let speedup = if progress.is_contended { CONTENTION_FACTOR } else { 1 };
+        let interval = match remaining_time {
+            _ if progress.is_stalled => MIN_LEASE,
+            // A loss delays nothing if it is noticed one recovery before the end.
+            Some(time) => (time / speedup)
+                .saturating_sub(RECOVERY_DURATION)
+                .clamp(compute_heartbeat_interval(task_age / 2), task_age.max(MAX_UNPREDICTED_LEASE)),
+            None => compute_heartbeat_interval(task_age)
+                .max(MIN_LEASE * (1 + u32::from(is_waiting || is_long && self.cpu_percent.is_some()))),
+        };
+        let interval = Lease::round_down(interval.min(MAX_RENEWAL_INTERVAL)).get_duration();
+        // A worker whose requests queue writes fewer heartbeats, and renews its lease when half of it is left.
+        let margin = congestion_margin.max(compute_queue_margin(heartbeat_latency));
+        progress.lease = Lease::round_down(if margin.is_zero() { interval } else { (interval + margin) * 2 });
+        (*progress, interval.max(progress.lease.get_duration() / 2).min(MAX_RENEWAL_INTERVAL))
     }
 }
 

@@ -20,19 +20,11 @@ use crate::platform::limit_duration;
 
 /// Coordinators poll more often, because the other workers learn of the outcome only after they do.
 const COORDINATOR_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_POLL_PAUSE: Duration = Duration::from_secs(1);
 /// A query with one worker usually ends before this, and then leaves no scratch to delete.
 const SINGLE_WORKER_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// The loser of a claim exits about this long after its PUT has returned, when it has checked for the outcome.
 const LOST_CLAIM_DELAY: Duration = Duration::from_millis(35);
-/// A heartbeat is written early if the predicted end has grown by this factor.
-const MAX_END_FACTOR: f64 = 1.3;
-
-/// Returns true if a parent or a peer would act differently on `current`.
-fn has_changed(written: WorkerProgress, current: WorkerProgress) -> bool {
-    current.is_stalled
-        || current.end_age > written.end_age.map(|age| age.mul_f64(MAX_END_FACTOR)) && current.interval_index > 0
-        || current.cpu_percent.map(|percent| percent / 2) > written.cpu_percent
-}
 
 impl Worker {
     pub async fn run_background_checks(&self) -> WorkerEnd {
@@ -57,9 +49,11 @@ impl Worker {
             self.query.get_outcome_poll_interval()
         };
         loop {
-            let next_poll_at = Instant::now() + interval;
+            let started_at = Instant::now();
             self.query.check_has_ended().await?;
-            sleep_until(next_poll_at).await;
+            // Polls of an overloaded store leave it half of the time.
+            sleep_until(started_at + interval.max(started_at.elapsed() + started_at.elapsed().min(MAX_POLL_PAUSE)))
+                .await;
         }
     }
 
@@ -103,15 +97,15 @@ impl Worker {
             due_at = Instant::now();
         }
         sleep_until(due_at).await;
-        let (mut written, mut latency, mut recorded) =
-            (WorkerProgress::default(), Duration::ZERO, RecordedUsage::default());
+        let (mut was_lagging, mut latency, mut recorded) = (false, Duration::ZERO, RecordedUsage::default());
         loop {
-            let (measured_at, interval) = (Instant::now(), self.query.get_heartbeat_interval());
-            let progress = monitor.measure_progress(self, latency);
+            let measured_at = Instant::now();
+            let (progress, interval) = monitor.measure_progress(self, latency);
             *self.query.progress.lock() = progress;
-            if Instant::now() >= due_at || has_changed(written, progress) || self.is_record_outdated(&recorded) {
+            let is_lagging = progress.is_stalled || progress.is_fast == Some(false);
+            if measured_at >= due_at || is_lagging != was_lagging || self.is_record_outdated(&recorded) {
                 recorded = self.sample_recorded_usage();
-                (written, due_at) = (progress, measured_at + progress.scale_interval(interval));
+                (was_lagging, due_at) = (is_lagging, measured_at + interval);
                 match limit_duration(HEARTBEAT_TIMEOUT, self.register_or_write_heartbeat(progress)).await {
                     Err(error) if error.is_retryable() => {
                         return Ok(self.terminate_worker(WorkerEnd::Disconnected(error)).await);
@@ -121,13 +115,9 @@ impl Worker {
                 latency = measured_at.elapsed();
                 self.was_last_heartbeat_fast.store(latency < MAX_FAST_WRITE_DURATION, Ordering::Relaxed);
             }
-            let check_at = due_at.min(measured_at + interval);
-            loop {
-                sleep_until(check_at.min(Instant::now() + COST_CHECK_INTERVAL.max(latency))).await;
-                if Instant::now() >= check_at || self.is_record_outdated(&recorded) {
-                    break;
-                }
-            }
+            // A measurement shortly before the renewal would leave the next one too short a sample.
+            let check_at = Instant::now() + COST_CHECK_INTERVAL.max(latency);
+            sleep_until(if check_at + FIRST_INTERVAL < due_at { check_at } else { due_at }).await;
         }
     }
 }

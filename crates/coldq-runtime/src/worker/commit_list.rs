@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::context::Worker;
 use super::readiness::FoundCommit;
+use crate::failure_detector::compute_congestion_margin;
 use crate::plan::{CommitList, InputSource, Phase, TaskId, decode_blob, encode_blob};
 
 /// An unchanged list is written again after this time, or after a tenth of the query's age.
@@ -105,6 +106,6 @@ impl Worker {
     pub fn is_commit_list_stale(&self, stage_index: u32, started_at: Instant) -> bool {
         let created_unix_ms = self.commits.list_times.lock().get(&stage_index).copied().unwrap_or(0);
         let age = self.query.platform.get_time_since(created_unix_ms).min(started_at.elapsed());
-        age > self.get_refresh_interval() * MAX_MISSED_REFRESH_COUNT
+        age > self.get_refresh_interval() * MAX_MISSED_REFRESH_COUNT + compute_congestion_margin(&self.query.platform)
     }
 }

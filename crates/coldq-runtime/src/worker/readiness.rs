@@ -40,6 +40,9 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_PROBE_COUNT: u32 = 2;
 /// LISTs of a shard in the duration of a task while all producers are missing. They get more frequent as fewer are.
 const LIST_COUNT_PER_TASK_DURATION: f64 = 32.0;
+/// While many shards need a LIST, the stage is far from its end, which GETs will find.
+const INTERVAL_PER_LISTED_SHARD: Duration = Duration::from_millis(40);
+const MAX_SHARD_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The limit for a query of up to 20 s. After that it is a tenth of the query's age.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -255,9 +258,12 @@ impl Worker {
                 has_polled = true;
                 let interval = self.compute_poll_interval(source, &targets, &progress).max(poll_latency / 2);
                 next_poll_at = Instant::now() + self.query.platform.add_jitter(interval);
+                let shard_count = targets.iter().filter(|target| target.is_shard()).count() as u32;
+                let shard_interval = (INTERVAL_PER_LISTED_SHARD * shard_count).min(MAX_SHARD_INTERVAL);
                 for target in targets {
+                    let min_interval = (interval / 2).max(shard_interval * target.is_shard().into());
                     let poll_count = poll_counts.entry(target).or_default();
-                    if *poll_count < MAX_CONCURRENT_POLL_COUNT && self.commits.try_start_poll(target, interval / 2) {
+                    if *poll_count < MAX_CONCURRENT_POLL_COUNT && self.commits.try_start_poll(target, min_interval) {
                         *poll_count += 1;
                         let started_at = Instant::now();
                         polls

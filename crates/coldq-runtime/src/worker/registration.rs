@@ -16,8 +16,8 @@ use crate::heartbeat::{WorkerProgress, WorkerState, encode_heartbeat};
 /// In a wider query, the first heartbeat is sent without a GET beside it, and a late invocation may take its key over.
 const MAX_CLAIMING_WORKER_COUNT: u32 = 32;
 /// Of a worker's recorded cost, and of its share of the cost limit. Fees below the price of a worker's second never count.
-const MAX_UNRECORDED_COST_FRACTION: f64 = 0.1;
-const MAX_UNRECORDED_LIMIT_FRACTION: f64 = 0.0025;
+const MAX_UNRECORDED_COST_FRACTION: f64 = 0.25;
+const MAX_UNRECORDED_LIMIT_FRACTION: f64 = 0.005;
 pub const COST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the latest heartbeat says of the cost.

@@ -111,19 +111,16 @@ impl Worker {
         let query = &self.query;
         let (owner_index, listed_at) = (query.plan.get_owner(task), Instant::now());
         let heartbeats = query.list_worker_heartbeats(owner_index).await.map_err(classify_cloud_error)?;
-        let peer_cpu_percent = query.progress.lock().cpu_percent;
         let margin = OBSERVATION_MARGIN
             + compute_overload_margin(listed_at.elapsed()).max(compute_congestion_margin(&query.platform));
-        let tolerance = Tolerance { margin, timeout_factor: 1, peer_cpu_percent };
-        let interval = query.get_heartbeat_interval();
+        let tolerance = Tolerance { margin, timeout_factor: 1 };
         let observe_heartbeat = |heartbeat: &Heartbeat| {
             let age = query.platform.get_time_since(heartbeat.modified_unix_ms);
             match heartbeat.state {
                 WorkerState::Claimed => Some(Observation::Starting { delay: age }),
-                WorkerState::Running(progress) => Some(Observation::Running {
-                    lateness: age.saturating_sub(progress.scale_interval(interval) + interval),
-                    progress,
-                }),
+                WorkerState::Running(progress) => {
+                    Some(Observation::Running { lateness: age.saturating_sub(progress.lease.get_duration()), progress })
+                }
                 WorkerState::Finished => None,
             }
         };

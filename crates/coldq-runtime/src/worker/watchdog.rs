@@ -21,7 +21,7 @@ impl Worker {
         loop {
             let interval = query.get_heartbeat_interval() + CHECK_MARGIN;
             if Instant::now() + interval > heartbeat_due_at {
-                heartbeat_due_at = Instant::now() + WATCHDOG_PROGRESS.scale_interval(query.get_heartbeat_interval());
+                heartbeat_due_at = Instant::now() + WATCHDOG_PROGRESS.lease.get_duration();
                 self.write_heartbeat(Some(WATCHDOG_PROGRESS)).await.ok();
             }
             let heartbeats = query.list_heartbeats(None, None).await;

@@ -119,3 +119,28 @@ fn timeout_does_not_name_an_error_that_a_retry_has_hidden() {
     let message = get_message(true);
     assert!(!message.contains("last error"), "the timeout names an unrelated error: {message}");
 }
+
+#[test]
+fn short_timeout_on_a_slow_store_is_known_by_the_deadline() {
+    let graph = build_workload(Shape::Aggregate, 4, 100.0).graph;
+    for (timeout_seconds, read_ms) in [(1, 100.0), (1, 150.0), (1, 300.0), (2, 300.0), (4, 400.0)] {
+        let profile = create_profile(|profile| {
+            profile.store.read_latency_ms = create_constant_latency(read_ms);
+            profile.store.write_latency_ms = create_constant_latency(read_ms * 3.0);
+        });
+        simulate(profile, async |world| {
+            let timeout = Duration::from_secs(timeout_seconds);
+            let (client, request) = (world.start_client(), world.create_request(timeout));
+            // A real client reads the catalog first.
+            ensure!(client.open_query(coldq_protocol::QueryId::new(0, 0)).await.is_err());
+            let run_query =
+                async { anyhow::Ok(client.submit_query(request, &graph).await?.wait_for_outcome().await?.result?) };
+            let message = run_query.await.err().context("the query succeeded")?.to_string();
+            ensure!(
+                message.starts_with("the query did not finish") && world.started_at.elapsed() < timeout,
+                "timeout={timeout:?}, read_ms={read_ms}: {message}"
+            );
+            Ok(())
+        });
+    }
+}

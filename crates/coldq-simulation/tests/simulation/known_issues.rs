@@ -255,9 +255,7 @@ fn client_that_is_killed_after_its_claim_is_followed_by_a_watchdog() {
     assert_eq!(measure_watchdog_count(true), 1, "the query had no watchdog");
 }
 
-/// Known issue: a backup that is slow too gets more time before its own backup.
 #[test]
-#[should_panic(expected = "a slow consumer was not backed up in time")]
 fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
     let measure_max_tail_ms = |are_replacements_fast| {
         let consumers = (0..12).flat_map(|seed| measure_consumers(0.15, are_replacements_fast, seed));

@@ -3,6 +3,7 @@
 mod commit_lists;
 mod costs;
 mod decisions;
+mod detection;
 mod diagnosis;
 mod downloads;
 mod failures;

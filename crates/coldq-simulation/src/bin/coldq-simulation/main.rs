@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Args, Parser};
 use coldq_profile::Profile;
+use coldq_protocol::Usage;
 use coldq_runtime::Policy;
 use coldq_simulation::{
     Counters, GraphBuilder, InjectedBug, Measurement, Shape, measure_query, run_schedule, run_seeds, run_simulation,
@@ -137,13 +138,22 @@ fn compute_percentiles<const N: usize>(values: impl Iterator<Item = f64>, percen
     percents.map(|percent| values[(values.len() * percent).div_ceil(100).max(1) - 1])
 }
 
+/// Prints the mean number of requests for each purpose, with its share of all dollars.
 fn print_mean_requests<'a>(runs: impl ExactSizeIterator<Item = &'a Counters>) {
-    let (run_count, mut request_counts) = (runs.len() as u64, BTreeMap::<&str, u64>::new());
-    for (name, count) in runs.flat_map(|counters| &counters.request_counts) {
-        *request_counts.entry(name).or_default() += count;
+    let (run_count, mut request_counts, mut total_dollars) = (runs.len() as u64, BTreeMap::<&str, u64>::new(), 0.0);
+    for counters in runs {
+        total_dollars += counters.usage.compute_cost_dollars();
+        counters.request_counts.iter().for_each(|(name, count)| *request_counts.entry(name).or_default() += count);
     }
-    let means = request_counts.iter().map(|(name, count)| format!("{name} {}", count / run_count));
-    println!("mean requests: {}", means.filter(|mean| !mean.ends_with(" 0")).collect::<Vec<_>>().join(", "));
+    let means = request_counts.into_iter().filter(|&(_, count)| count >= run_count).map(|(name, count)| {
+        let usage = match name.split(' ').next() {
+            Some("GET") => Usage { read_request_count: count, ..Usage::default() },
+            Some("PUT" | "LIST") => Usage { write_request_count: count, ..Usage::default() },
+            _ => Usage::default(),
+        };
+        format!("{name} {} ({:.0}%)", count / run_count, usage.compute_cost_dollars() / total_dollars * 100.0)
+    });
+    println!("mean requests: {}", Vec::from_iter(means).join(", "));
 }
 
 fn print_distribution(name: &str, values: impl Iterator<Item = f64>) {
