@@ -22,7 +22,7 @@ class Sequence:
         self.random, self.optimized, self.control = Random(seed), Table(cloud), Table(cloud)
         self.has_directories = seed % 3 > 0
         self.files, self.base_files, self.retired_files = {}, {}, []
-        self.next_id, self.log = 0, []
+        self.next_id, self.log, self.retired_copies = 0, [], {}
 
     def create_rows(self, day):
         self.next_id += 2
@@ -98,7 +98,9 @@ class Sequence:
         self.log.append(self.optimized.promote_parts("--all").stderr)
         for name, rows in self.base_files.items():
             self.retired_files.append((name, rows))
-            self.control.put_file(f"{name}.{len(self.retired_files)}.parquet", **rows)
+            copy_name = f"{name}.{len(self.log)}.parquet"
+            self.retired_copies[copy_name] = rows
+            self.control.put_file(copy_name, **rows)
         self.refresh_tables()
 
     def refresh_tables(self, *arguments):
@@ -112,17 +114,30 @@ class Sequence:
             arguments += ("--type", "day=VARCHAR")
             self.control.add_files(*arguments)
         choices = ("--missing-files", "drop", "--accept", f"{self.optimized.url}/")
-        self.log.append(f"refresh {arguments}: {self.optimized.add_files(*choices, *arguments).stderr}")
+        process = self.optimized.add_files(*choices, *arguments, check=False)
+        self.log.append(f"refresh {arguments}: {process.stderr}")
         self.base_files = files
+        if process.returncode:
+            assert "`venue` would become a partition column" in process.stderr
+            assert any("venue=" in name for name in self.retired_copies)
+            assert "venue" not in self.optimized.cloud.run_query("FROM t").table.column_names
+            self.recreate_tables()
         self.compare_tables()
+
+    def recreate_tables(self):
+        """Starts again from the originals of the promoted rows."""
+        self.files = self.base_files | self.retired_copies
+        self.base_files, self.retired_files, self.retired_copies = {}, [], {}
+        self.optimized, self.control = Table(self.optimized.cloud), Table(self.control.cloud)
+        for name, rows in self.files.items():
+            self.optimized.put_file(name, **rows)
+        self.refresh_tables()
 
     def compare_tables(self):
         actual, expected = (table.cloud.run_query("FROM t").table for table in (self.optimized, self.control))
         names = sorted(expected.column_names)
         assert sorted(actual.column_names) == names
         assert actual.select(names).schema == expected.select(names).schema
-        # A promoted file lacks the value of a directory that becomes a partition only later.
-        names = [name for name in names if name != "venue" or not self.retired_files]
         assert sorted(map(str, actual.select(names).to_pylist())) == sorted(
             map(str, expected.select(names).to_pylist())
         )

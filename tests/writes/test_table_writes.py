@@ -186,7 +186,8 @@ def test_optimize_keeps_the_order_of_ties_and_rewrites_only_new_days(archive):
 def test_optimize_by_a_timestamp_takes_one_step_for_each_day(cloud, tick_directories):
     cloud = load_dataset(cloud, {"trades": tick_directories["arrival"]["trades"]}).cloud
     expected = cloud.run_query("FROM trades ORDER BY ts::DATE, symbol, ts, rowid").table
-    assert cloud.run_command("table", "optimize", "trades", "--partition-by=ts", "--sort-by=symbol,ts").stdout == "4\n"
+    arguments = ["table", "optimize", "trades", "--partition-by=ts", "--sort-by=symbol,ts"]
+    assert "after 3 steps" in cloud.run_command(*arguments).stderr
     assert cloud.run_query("FROM trades ORDER BY rowid").table.equals(expected)
 
 

@@ -280,6 +280,10 @@ impl PreparedStatement {
         })
     }
 
+    pub(crate) fn estimate_seconds(&self) -> f64 {
+        self.plan.estimate.seconds
+    }
+
     pub fn estimate_cost_dollars(&self) -> f64 {
         self.plan.estimate.usage.compute_cost_dollars()
     }

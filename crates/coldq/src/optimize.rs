@@ -25,7 +25,7 @@ pub struct OptimizeArgs {
     /// Print the estimate of each step, and launch nothing
     #[arg(long)]
     dry_run: bool,
-    /// Width of the scan, and the limit for every stage [default: sized from the work]
+    /// Width of the scan, and the limit for every stage. Steps then run one at a time [default: sized from the work]
     #[arg(long = "workers", value_name = "N")]
     worker_count: Option<u32>,
     /// The time allowed for each step
@@ -49,15 +49,22 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
     let order = TableOrder { partition_columns: args.partition_columns, sort_columns: args.sort_columns };
     let order = (!order.sort_columns.is_empty()).then_some(order);
     let remaining_dollars = Cell::new(args.max_total_cost_dollars.unwrap_or(f64::INFINITY));
-    let optimizer =
-        TableOptimizer { connection, table_name: &args.name, order, options, remaining_dollars, watcher: &watcher };
-    let (mut step_number, mut estimated_dollars, mut committed_version) = (0, 0.0, None);
-    let visit_step = async |step: OptimizeStep, step_count: usize| -> Result<()> {
-        step_number += 1;
+    let optimizer = TableOptimizer {
+        connection,
+        table_name: &args.name,
+        order,
+        options,
+        remaining_dollars,
+        watcher: &watcher,
+        committer: Default::default(),
+    };
+    let (estimated_dollars, committed_version) = (Cell::new(0.0), Cell::new(None));
+    let visit_step = async |step: OptimizeStep, step_index: usize, step_count: usize| -> Result<()> {
+        let step_number = step_index + 1;
         let files = format_count(step.input.get_file_count(), "file");
         let label = format!("step {step_number} of {step_count} ({files}, {})", format_bytes(step.input.byte_count));
         if args.dry_run {
-            estimated_dollars += step.statement.estimate_cost_dollars();
+            estimated_dollars.update(|dollars| dollars + step.statement.estimate_cost_dollars());
             print_line(&format!("{label}: {}", step.statement.describe_estimate()))?;
         } else {
             let is_total_binding = optimizer.remaining_dollars.get() < args.max_cost_dollars;
@@ -75,16 +82,17 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
                 result => result?,
             };
             print_message(&format!("{label}: {}", change.describe_summary()));
-            committed_version = change.dataset_version;
+            committed_version.update(|number| change.dataset_version.max(number));
         }
         Ok(())
     };
-    optimizer.visit_steps(visit_step).await?;
+    let step_count = optimizer.visit_steps(visit_step).await?;
+    let (estimated_dollars, mut committed_version) = (estimated_dollars.get(), committed_version.get());
     if committed_version.is_none() && !args.dry_run {
         committed_version = Some(optimizer.store_order().await?);
     }
     drop(watcher);
-    let steps = format_count(step_number, "step");
+    let steps = format_count(step_count as u64, "step");
     let Some(version_number) = committed_version else {
         return print_line(&format!("{steps}, ${estimated_dollars:.4}"));
     };

@@ -21,8 +21,8 @@ use crate::{
 pub enum TableChange {
     /// Adds written base files.
     Insert(Vec<IndexedFile>),
-    /// Adds a part, and stores its order as the table's.
-    AddPart(Part),
+    /// Adds parts with one order, and stores that as the table's. `directories` are those of their writes.
+    AddParts { parts: Vec<Part>, directories: Vec<ObjectLocation> },
     /// Replaces the record `planned` by `next`, a result of [`crate::PlannedDeletion::store_table`].
     Delete { planned: Arc<TableRecord>, next: Arc<TableRecord> },
 }
@@ -48,7 +48,7 @@ impl Catalog {
     pub async fn apply_change(&self, record: &TableRecord, change: &TableChange) -> Result<Option<Arc<TableRecord>>> {
         match change {
             TableChange::Insert(files) => self.append_files(record, files).await.map(Some),
-            TableChange::AddPart(part) => self.add_part(record, part).await,
+            TableChange::AddParts { parts, .. } => self.add_parts(record, parts).await,
             TableChange::Delete { planned, next } => Ok((**planned == *record).then(|| Arc::clone(next))),
         }
     }
@@ -64,19 +64,21 @@ impl Catalog {
         Ok(Arc::new(new_record))
     }
 
-    async fn add_part(&self, record: &TableRecord, part: &Part) -> Result<Option<Arc<TableRecord>>> {
+    async fn add_parts(&self, record: &TableRecord, parts: &[Part]) -> Result<Option<Arc<TableRecord>>> {
         let record = &*self.convert_table(record).await?;
         let files = self.load_files(record, &[]).await?;
         let mut state = files.load_state().await?;
-        if !state.add_part(part.clone())? {
-            return Ok(None);
-        }
-        // No refresh can invalidate a part of such a table, so its sources would only take up space.
-        if record.is_created() && state.has_only_written_files() {
-            state.promote_parts(&[state.parts.len() - 1], &FileStatistics::default())?;
+        for part in parts {
+            if !state.add_part(part.clone())? {
+                return Ok(None);
+            }
+            // No refresh can invalidate a part of such a table, so its sources would only take up space.
+            if record.is_created() && state.has_only_written_files() {
+                state.promote_parts(&[state.parts.len() - 1], &FileStatistics::default())?;
+            }
         }
         let mut new_record = files.store_next_record(&state).await?;
-        new_record.settings.order = Some(part.order.clone());
+        new_record.settings.order = parts.first().map(|part| part.order.clone());
         Ok(Some(Arc::new(new_record)))
     }
 

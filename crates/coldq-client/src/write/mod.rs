@@ -10,7 +10,9 @@ mod export_requests;
 mod optimize;
 mod optimize_units;
 mod outcome;
+mod part_commits;
 mod staging;
+mod step_window;
 mod table;
 
 use std::sync::Arc;
@@ -26,7 +28,7 @@ use coldq_protocol::{QueryId, Usage};
 use coldq_write::{FileSink, WrittenFile};
 use datafusion::error::DataFusionError;
 use futures::TryStreamExt;
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use futures::lock::Mutex;
 use itertools::Itertools;
 
@@ -185,13 +187,17 @@ impl Write {
                     checked_number.load(Ordering::Relaxed) + 1..number
                 }
                 // A part is valid in any table that has its sources, whose keys name no bucket.
-                TableChange::AddPart(_) if table.url.bucket == planned.url.bucket => 0..0,
+                TableChange::AddParts { .. } if table.url.bucket == planned.url.bucket => 0..0,
                 TableChange::Delete { .. } => 0..0,
                 _ => return Ok(None),
             };
-            let (has_same_table, (), new_table) = futures::try_join!(
+            let directories = match change {
+                TableChange::AddParts { directories, .. } => directories,
+                _ => std::slice::from_ref(&self.directory),
+            };
+            let (has_same_table, _, new_table) = futures::try_join!(
                 catalog.has_same_table(skipped_numbers, name, planned),
-                catalog.check_write_is_live(&self.directory),
+                try_join_all(directories.iter().map(|directory| catalog.check_write_is_live(directory)).collect_vec()),
                 build_table(Arc::clone(table)),
             )?;
             let Some(new_table) = new_table.filter(|_| has_same_table) else { return Ok(None) };

@@ -1,6 +1,6 @@
 //! `table optimize`: writes sorted and compacted parts.
 //!
-//! Each unit of files is one part and one dataset version. A part records its order, so a later run skips the units
+//! Each unit of files is one step and one part. A part records its order, so a later run skips the units
 //! that are done, whether an earlier run was interrupted or the table has grown.
 
 use std::cell::Cell;
@@ -10,14 +10,17 @@ use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use coldq_catalog::{
-    CatalogError, DataFile, DatasetVersion, Part, TableChange, TableColumn, TableFiles, TableOrder, TableRecord,
-    TableState,
+    CatalogError, DataFile, DatasetVersion, Part, TableColumn, TableFiles, TableOrder, TableRecord, TableState,
 };
 use coldq_write::FileSink;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 
 use super::label_query;
 use super::optimize_units::divide_into_units;
+use super::part_commits::PartCommitter;
+use super::step_window::StepWindow;
 use crate::session::text::quote_name;
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
 
@@ -36,6 +39,7 @@ pub struct TableOptimizer<'a> {
     /// What all further steps together may cost.
     pub remaining_dollars: Cell<f64>,
     pub watcher: &'a QueryWatcher,
+    pub committer: PartCommitter,
 }
 
 /// The planned rewrite of one unit.
@@ -65,9 +69,10 @@ fn list_unsorted_units(files: &TableFiles<'_>, state: &TableState, order: &Table
     Ok(units)
 }
 
-fn choose_task_count(input: &TableRecord) -> u64 {
-    let value_count = input.get_row_count() * input.columns.len() as u64;
-    value_count.div_ceil(TASK_VALUE_COUNT).max(input.byte_count.div_ceil(TASK_INPUT_BYTES))
+fn choose_task_count(unit: &[DataFile], table: &TableRecord) -> u64 {
+    let value_count = unit.iter().map(|file| file.row_count).sum::<u64>() * table.columns.len() as u64;
+    let byte_count: u64 = unit.iter().map(|file| file.size).sum();
+    value_count.div_ceil(TASK_VALUE_COUNT).max(byte_count.div_ceil(TASK_INPUT_BYTES))
 }
 
 impl Connection {
@@ -118,11 +123,12 @@ impl TableOptimizer<'_> {
         })
     }
 
-    /// Plans a step for each unit that is not in order yet, and passes it to `visit_step` with the number of steps.
+    /// Plans a step for each unit that is not in order yet, and passes it to `visit_step` with its index and the number
+    /// of steps, which it returns. Several steps run at once. After an error none starts, and the running ones finish.
     pub async fn visit_steps<E: From<ClientError>>(
         &self,
-        mut visit_step: impl AsyncFnMut(OptimizeStep, usize) -> std::result::Result<(), E>,
-    ) -> std::result::Result<(), E> {
+        visit_step: impl AsyncFn(OptimizeStep, usize, usize) -> std::result::Result<(), E>,
+    ) -> std::result::Result<usize, E> {
         let deadline = self.options.create_deadline(self.watcher);
         let catalog = self.connection.get_catalog().with_deadline(deadline.clone());
         let version = catalog.load_version(None).await.map_err(ClientError::from)?;
@@ -147,10 +153,40 @@ impl TableOptimizer<'_> {
         };
         let (order, files, units) = deadline.run_step(find_units).await?;
         let step_count = units.len();
-        for (unit, part) in units {
-            visit_step(self.plan_step(version.clone(), &files, &unit, part, &order).await?, step_count).await?;
+        let run_step = async |index, unit: Vec<DataFile>, part| {
+            let start_time = Instant::now();
+            let step = self.plan_step(version.clone(), &files, &unit, part, &order).await?;
+            let estimated_seconds = step.statement.estimate_seconds();
+            visit_step(step, index, step_count).await?;
+            Ok((choose_task_count(&unit, table), start_time.elapsed().as_secs_f64() / estimated_seconds))
+        };
+        let (mut units, mut running_steps) = (units.enumerate().peekable(), FuturesUnordered::new());
+        let mut window = StepWindow::new();
+        loop {
+            while let Some((index, (unit, part))) =
+                units.next_if(|(_, (unit, _))| self.can_start_step(&window, choose_task_count(unit, table)))
+            {
+                window.start_step(choose_task_count(&unit, table));
+                running_steps.push(run_step(index, unit, part));
+            }
+            match running_steps.next().await {
+                None => return Ok(step_count),
+                Some(Ok((worker_count, relative_duration))) => window.finish_step(worker_count, relative_duration),
+                Some(Err(error)) => {
+                    running_steps.count().await;
+                    return Err(error);
+                }
+            }
         }
-        Ok(())
+    }
+
+    /// Each running step reserves its whole cost limit, and all of a given `worker_count`.
+    fn can_start_step(&self, window: &StepWindow, worker_count: u64) -> bool {
+        let reserved_dollars = (window.running_step_count + 1) as f64 * self.options.max_cost_dollars;
+        window.running_step_count == 0
+            || self.options.plan.worker_count.is_none()
+                && reserved_dollars <= self.remaining_dollars.get()
+                && window.has_capacity(worker_count)
     }
 
     async fn plan_step(
@@ -167,7 +203,7 @@ impl TableOptimizer<'_> {
         let input = Arc::new(options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?);
         let (query, sink) = self.connection.create_sorted_query(&quote_name(self.table_name), &input, order)?;
         version.insert_table(self.table_name, Arc::clone(&input));
-        let connection = self.connection.with_max_task_count(choose_task_count(&input));
+        let connection = self.connection.with_max_task_count(choose_task_count(unit, &input));
         let sql = label_query("table optimize", &query);
         let statement = connection.prepare_query(&sql, &options, Some(&version), Some(&sink), self.watcher).await?;
         Ok(OptimizeStep { statement, input, sink, part })
@@ -184,8 +220,7 @@ impl TableOptimizer<'_> {
             }
             write.commit_files().await?;
             part.files.clone_from(&write.indexed_files);
-            let base = write.get_catalog().load_version(None).await?;
-            write.commit_change(base, (self.table_name, &input), &TableChange::AddPart(part)).await.map(Some)
+            self.committer.commit_part(&write, (self.table_name, &input), part).await.map(Some)
         };
         let commit = commit_part.await;
         let change = write.finish_write(&format!("table `{}`", self.table_name), commit).await?;

@@ -1,4 +1,4 @@
-//! Divides a table's files into the units that `table optimize` sorts and commits one at a time.
+//! Divides a table's files into the units that `table optimize` sorts independently.
 //!
 //! Invariant: rows with equal values of the first partition column, or with equal UTC dates of a timestamp, are in one
 //! unit, so ties keep their order.
