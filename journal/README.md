@@ -53,6 +53,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [A few order-insensitive aggregates](aggregate-kernels.md)
 - [Aggregates and sorts that stay in the cache](aggregate-tables.md)
 - [Counting values in quantiles, distinct counts and modes](counted-values.md)
+- [Even buckets for distinct counts, and entropy-coded integers](distinct-buckets.md)
 - [Quantiles and distinct counts of large groups](quantiles-and-distinct-counts.md)
 - [Scalar kernels](scalar-kernels.md)
 - [CPU time of aggregates, joins and kernels](operator-cpu-time.md)

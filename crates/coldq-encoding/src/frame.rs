@@ -15,7 +15,7 @@ use crate::column::{decode_column, encode_column};
 use crate::error::{ExchangeError, Result};
 use crate::wire::WireReader;
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const CHECKSUM_LENGTH: usize = 4;
 const HEADER_LENGTH: usize = 13;
 /// Only a frame with a single row is larger.

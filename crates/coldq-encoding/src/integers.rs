@@ -2,18 +2,24 @@
 //!
 //! A sequence is divided by its common step (a price tick, a lot size, a clock resolution) and cut into blocks. Each
 //! block stores either its values or their differences, whichever spans fewer bits, as offsets from their minimum.
-//! All arithmetic wraps, so every sequence round-trips.
+//! A sequence that packs badly is entropy coded or gets a dictionary instead. All arithmetic wraps, so every sequence round-trips.
 
 use std::hint::select_unpredictable;
 
+use crate::entropy::{decode_residuals, encode_residuals};
 use crate::error::{ExchangeError, Result};
+use crate::integer_format::{IntegerFormat, choose_format};
 use crate::wire::{WireReader, write_signed_varint, write_varint};
 
 /// Short blocks confine an outlier, such as the jump between two symbols, at a cost of about 3 header bytes each.
-const BLOCK_LENGTH: usize = 64;
+pub const BLOCK_LENGTH: usize = 64;
 const DELTA_FLAG: u8 = 0x80;
 /// The step that precedes a sequence of zeros, which has no blocks.
 const ZERO_STEP: u64 = 0;
+
+const PACKED_FORMAT: u8 = 0;
+const ENTROPY_FORMAT: u8 = 1;
+const DICTIONARY_FORMAT: u8 = 2;
 
 /// Appends the encoding of `values`, which it uses as scratch space.
 pub fn encode_integers(values: &mut [i64], output: &mut Vec<u8>) {
@@ -22,6 +28,25 @@ pub fn encode_integers(values: &mut [i64], output: &mut Vec<u8>) {
     if step == ZERO_STEP {
         return;
     }
+    match choose_format(values) {
+        IntegerFormat::Packed => {
+            output.push(PACKED_FORMAT);
+            encode_blocks(values, output);
+        }
+        IntegerFormat::EntropyCoded(predictor) => {
+            output.push(ENTROPY_FORMAT);
+            encode_residuals(values, predictor, output);
+        }
+        IntegerFormat::Dictionary { mut entries, indices } => {
+            output.push(DICTIONARY_FORMAT);
+            write_varint(output, entries.len() as u64);
+            encode_integers(&mut entries, output);
+            encode_blocks(&indices, output);
+        }
+    }
+}
+
+fn encode_blocks(values: &[i64], output: &mut Vec<u8>) {
     let mut previous = values[0];
     write_signed_varint(output, previous);
     for block in values.chunks(BLOCK_LENGTH) {
@@ -44,6 +69,28 @@ pub fn decode_integers_with<T>(
     if step == ZERO_STEP {
         return Ok((0..value_count).map(|_| convert_value(0)).collect());
     }
+    let scale_value = |value: i64| convert_value(value.wrapping_mul(step as i64));
+    match reader.read_byte()? {
+        PACKED_FORMAT => decode_blocks(reader, value_count, step, &convert_value),
+        ENTROPY_FORMAT => Ok(decode_residuals(reader, value_count)?.into_iter().map(scale_value).collect()),
+        DICTIONARY_FORMAT => {
+            let entry_count = reader.read_varint()? as usize;
+            let entries = decode_integers(reader, entry_count)?;
+            // The frame's checksum excludes an index without an entry.
+            decode_blocks(reader, value_count, 1, |index| {
+                scale_value(entries.get(index as usize).copied().unwrap_or(0))
+            })
+        }
+        format => Err(ExchangeError::Corrupt(format!("a sequence of integers has format={format}"))),
+    }
+}
+
+fn decode_blocks<T>(
+    reader: &mut WireReader,
+    value_count: usize,
+    step: u64,
+    convert_value: impl Fn(i64) -> T,
+) -> Result<Vec<T>> {
     let mut previous = reader.read_signed_varint()?;
     let (mut values, mut block) = (Vec::with_capacity(value_count), [0; BLOCK_LENGTH]);
     while values.len() < value_count {
@@ -120,16 +167,31 @@ fn widen_bounds((min, max): (i64, i64), value: i64) -> (i64, i64) {
     (select_unpredictable(value < min, value, min), select_unpredictable(value > max, value, max))
 }
 
-fn encode_block(block: &[i64], previous: i64, output: &mut Vec<u8>) {
+/// Fills `deltas`, and returns the bounds of the values of `block` and those of their differences.
+#[inline(always)]
+fn compute_bounds(block: &[i64], previous: i64, deltas: &mut [i64; BLOCK_LENGTH]) -> [(i64, i64); 2] {
     let [(mut min, mut max), (mut min_delta, mut max_delta)] = [(i64::MAX, i64::MIN); 2];
-    let mut deltas = [0; BLOCK_LENGTH];
     let mut predecessor = previous;
-    for (&value, delta) in block.iter().zip(&mut deltas) {
+    for (&value, delta) in block.iter().zip(deltas) {
         *delta = value.wrapping_sub(predecessor);
         predecessor = value;
         (min, max) = widen_bounds((min, max), value);
         (min_delta, max_delta) = widen_bounds((min_delta, max_delta), *delta);
     }
+    [(min, max), (min_delta, max_delta)]
+}
+
+/// Returns the bits for each value of `block`, with its header.
+pub fn estimate_packed_bits(block: &[i64], previous: i64) -> f32 {
+    let [value_bits, delta_bits] =
+        compute_bounds(block, previous, &mut [0; _]).map(|(min, max)| count_span_bits(min, max));
+    let bit_width = value_bits.min(delta_bits) as f32;
+    bit_width + (12.0 + bit_width) / block.len() as f32
+}
+
+fn encode_block(block: &[i64], previous: i64, output: &mut Vec<u8>) {
+    let mut deltas = [0; BLOCK_LENGTH];
+    let [(min, max), (min_delta, max_delta)] = compute_bounds(block, previous, &mut deltas);
     let (value_bits, delta_bits) = (count_span_bits(min, max), count_span_bits(min_delta, max_delta));
     if delta_bits < value_bits {
         output.push(delta_bits as u8 | DELTA_FLAG);
@@ -286,6 +348,23 @@ mod tests {
                 assert_round_trip(&[first, second, first]);
             }
         }
+    }
+
+    #[test]
+    fn sorted_hashes_take_little_more_than_their_entropy() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut hashes: Vec<i64> = (0..8192).map(|_| rng.random::<i64>() >> 12).collect();
+        hashes.chunks_mut(256).for_each(<[i64]>::sort_unstable);
+        // The entropy is 52 - 8 + 1.44 bits.
+        assert!(8 * assert_round_trip(&hashes) < 46 * hashes.len());
+    }
+
+    #[test]
+    fn a_few_wide_values_take_the_bits_of_their_indices() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let entries: [i64; 8] = rng.random();
+        let values: Vec<i64> = (0..4096).map(|_| entries[rng.random_range(0..8)] / 6 * 6).collect();
+        assert!(8 * assert_round_trip(&values) < 4 * values.len());
     }
 
     #[test]

@@ -3,9 +3,11 @@
 //! A slice is a sequence of checksummed frames without a schema. Result files are ordinary Parquet.
 
 mod column;
+mod entropy;
 mod error;
 mod frame;
 mod identifiers;
+mod integer_format;
 mod integers;
 mod leaves;
 mod result_file;

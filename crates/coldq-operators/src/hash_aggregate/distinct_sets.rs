@@ -3,14 +3,18 @@
 //! Each state is split into one row for each *bucket* of its values. With the bucket as a further key, the states are
 //! merged, and each set is replaced by its size. Buckets share no value, so merging those states gives the count.
 //! A mode is divided in the same way, and keeps the most frequent value of each bucket.
+//!
+//! Invariant: two values of a group are equal exactly if their buckets and their *remainders* are. The remainder of a
+//! 64-bit value lacks the bits that follow from its bucket, which the exchange then need not carry.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record};
 use coldq_functions::kernels::list::{build_lists, iterate_ranges, trim_lists};
-use coldq_functions::sort_by_group;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
+use coldq_functions::kernels::relabel_array;
+use coldq_functions::{map_values, sort_by_group};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array};
 use datafusion::arrow::compute::{cast, take};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::hash_utils::{RandomState, create_hashes};
@@ -43,42 +47,110 @@ fn assign_buckets(values: &ArrayRef, &SplitSets { bucket_count, is_local, .. }: 
         }
         _ => Arc::clone(values),
     };
-    let mut hashes = vec![0; values.len()];
-    create_hashes(&[blocks], &RandomState::with_seed(HASH_SEED + u64::from(is_local)), &mut hashes)?;
-    let select_bucket =
-        |hash: u64| (((hash.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * u64::from(bucket_count)) >> 32) as u32;
-    Ok(hashes.into_iter().map(select_bucket).collect())
+    hash_rows(&[blocks], values.len(), HASH_SEED + u64::from(is_local), bucket_count)
 }
 
-/// Splits states by bucket, which becomes the first column. Only the first row of a state keeps its other columns.
+fn reduce_hash(hash: u64, bucket_count: u32) -> u32 {
+    (((hash.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * u64::from(bucket_count)) >> 32) as u32
+}
+
+fn hash_rows(columns: &[ArrayRef], row_count: usize, seed: u64, bucket_count: u32) -> Result<Vec<u32>> {
+    let mut hashes = vec![0; row_count];
+    create_hashes(columns, &RandomState::with_seed(seed), &mut hashes)?;
+    Ok(hashes.into_iter().map(|hash| reduce_hash(hash, bucket_count)).collect())
+}
+
+/// Cuts a 64-bit value into its low `ADJACENT_BIT_COUNT` bits, as many middle bits as a bucket has, and its high bits.
+/// The bucket is the middle bits XOR a hash of the high bits, so the other two parts are a remainder.
+#[derive(Clone, Copy)]
+struct WordSplitter {
+    /// A power of 2.
+    bucket_count: u32,
+    /// The bits to invert in a word whose highest bit is clear, and in one where it is set, to order it as unsigned.
+    inverted_bits: [u64; 2],
+}
+
+impl WordSplitter {
+    fn try_new(data_type: &DataType, bucket_count: u32) -> Option<Self> {
+        let inverted_bits = match data_type {
+            DataType::UInt64 => [0; 2],
+            DataType::Int64 | DataType::Timestamp(..) => [1 << 63; 2],
+            DataType::Float64 => [1 << 63, u64::MAX],
+            _ => return None,
+        };
+        // Two leading zeros keep the remainder of a double from being -0.0 or a NaN.
+        (bucket_count >= 4).then_some(Self { bucket_count, inverted_bits })
+    }
+
+    /// Returns the bucket and the remainder. Within a bucket, remainders have the order of their values.
+    #[inline(always)]
+    fn split_word(self, word: i64) -> (u32, i64) {
+        let word = word as u64 ^ if word < 0 { self.inverted_bits[1] } else { self.inverted_bits[0] };
+        let high_bits = word >> (ADJACENT_BIT_COUNT + self.bucket_count.trailing_zeros());
+        let middle_bits = (word >> ADJACENT_BIT_COUNT) as u32 & (self.bucket_count - 1);
+        let remainder = high_bits << ADJACENT_BIT_COUNT | word & ((1 << ADJACENT_BIT_COUNT) - 1);
+        (middle_bits ^ reduce_hash(high_bits, self.bucket_count), remainder as i64)
+    }
+}
+
+/// Splits states by bucket. Only the first row of a state keeps its other columns.
+///
+/// The new first column is a partition. The buckets of a group have evenly spaced ones, so that equal ranges of
+/// partitions get equal shares of it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SplitSets {
     key_count: usize,
     set_columns: Vec<Range<usize>>,
+    /// A power of 2, like the next field, and at most that.
     bucket_count: u32,
+    partition_count: u32,
     /// Set where a task divides its own sets, which may be one bucket of an exchange.
     is_local: bool,
 }
 
 impl SplitSets {
     /// Splits the states of `aggregate`, which merges states.
-    pub fn try_new(aggregate: &AggregateExec, bucket_count: u32) -> Result<Self> {
-        Ok(Self::from_merge(&Aggregation::try_new(aggregate)?, bucket_count, false))
+    pub fn try_new(aggregate: &AggregateExec, bucket_count: u32, partition_count: u32) -> Result<Self> {
+        assert!(bucket_count.is_power_of_two() && partition_count.is_multiple_of(bucket_count));
+        Ok(Self {
+            partition_count,
+            is_local: false,
+            ..Self::create_local(&Aggregation::try_new(aggregate)?, bucket_count)
+        })
     }
 
-    fn from_merge(merge: &Aggregation, bucket_count: u32, is_local: bool) -> Self {
-        Self { key_count: merge.keys.len(), set_columns: merge.set_columns.clone(), bucket_count, is_local }
+    fn create_local(merge: &Aggregation, bucket_count: u32) -> Self {
+        let (key_count, set_columns) = (merge.keys.len(), merge.set_columns.clone());
+        Self { key_count, set_columns, bucket_count, partition_count: bucket_count, is_local: true }
+    }
+
+    /// Returns the `values` of the set with `columns` as words, if their remainders can replace them. A mode needs its values.
+    fn read_words(&self, columns: &Range<usize>, values: &ArrayRef) -> Result<Option<(WordSplitter, Int64Array)>> {
+        let splitter = WordSplitter::try_new(values.data_type(), self.bucket_count);
+        let Some(splitter) = splitter.filter(|_| !self.is_local && columns.len() == 1) else { return Ok(None) };
+        Ok(Some((splitter, relabel_array(values, &DataType::Int64)?.as_primitive().clone())))
     }
 
     fn split_batch(&self, states: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
         let sets: Vec<_> =
             self.set_columns.iter().map(|columns| trim_lists(states.column(columns.start))).try_collect()?;
         let sets = sets.iter().map(|lists| lists.as_list::<i32>()).collect_vec();
-        let buckets: Vec<_> = sets.iter().map(|lists| assign_buckets(lists.values(), self)).try_collect()?;
+        let (mut set_words, mut buckets) = (Vec::new(), Vec::new());
+        for (columns, lists) in std::iter::zip(&self.set_columns, &sets) {
+            let words = self.read_words(columns, lists.values())?;
+            buckets.push(match &words {
+                &Some((splitter, ref words)) => {
+                    map_values(words.values(), |word| (splitter.split_word(word).0, true)).0
+                }
+                None => assign_buckets(lists.values(), self)?,
+            });
+            set_words.push(words);
+        }
         let ranges = sets.iter().map(|lists| iterate_ranges(lists).collect_vec()).collect_vec();
         let (mut source_rows, mut row_buckets) = (Vec::new(), Vec::new());
         // For each bucket its latest output row, and for each set the output row of each value.
-        let (mut bucket_rows, mut value_rows) = (vec![None; self.bucket_count as usize], vec![Vec::new(); sets.len()]);
+        let mut bucket_rows = vec![None; self.bucket_count as usize];
+        let mut value_rows = buckets.iter().map(|buckets| Vec::with_capacity(buckets.len())).collect_vec();
         for row in 0..states.num_rows() {
             let first_row = row_buckets.len() as u32;
             for (ranges, buckets, value_rows) in itertools::izip!(&ranges, &buckets, &mut value_rows) {
@@ -97,10 +169,22 @@ impl SplitSets {
         let keep_first_row =
             |(index, &row): (usize, &u32)| (index == 0 || source_rows[index - 1] != row).then_some(row);
         let first_rows: UInt32Array = source_rows.iter().enumerate().map(keep_first_row).collect();
+        let offsets =
+            hash_rows(&states.columns()[..self.key_count], states.num_rows(), HASH_SEED, self.partition_count)?;
+        let stride = self.partition_count / self.bucket_count;
+        let select_partition = |(bucket, &row): (u32, &u32)| (bucket * stride) ^ offsets[row as usize];
+        let partitions = UInt32Array::from_iter_values(row_buckets.into_iter().zip(&source_rows).map(select_partition));
         let source_rows = UInt32Array::from(source_rows);
-        let mut columns: Vec<ArrayRef> = vec![Arc::new(UInt32Array::from(row_buckets))];
+        let mut columns: Vec<ArrayRef> = vec![Arc::new(partitions)];
         for (column_index, column) in states.columns().iter().enumerate() {
             columns.push(match self.set_columns.iter().position(|columns| columns.contains(&column_index)) {
+                Some(set_index) if let Some((splitter, words)) = &set_words[set_index] => {
+                    let words = ranges[set_index].iter().flat_map(|range| &words.values()[range.clone()]);
+                    let remainders = words.map(|&word| splitter.split_word(word).1);
+                    let (remainders, lengths) = sort_by_group(&value_rows[set_index], remainders, source_rows.len());
+                    let remainders: ArrayRef = Arc::new(Int64Array::from(remainders));
+                    build_lists(relabel_array(&remainders, sets[set_index].values().data_type())?, lengths, None)?
+                }
                 Some(set_index) => {
                     let lists = column.as_list::<i32>();
                     let (indices, lengths) = sort_by_group(
@@ -202,7 +286,7 @@ pub(super) fn count_sets_in_buckets(
     let mut bucket_merge = merge.create_merge(Some((0, &DataType::UInt32)))?;
     bucket_merge.can_shrink_states = false;
     let states =
-        SplitSets::from_merge(merge, BUCKET_COUNT, true).split_states(states, Arc::clone(&bucket_merge.state_schema));
+        SplitSets::create_local(merge, BUCKET_COUNT).split_states(states, Arc::clone(&bucket_merge.state_schema));
     count_sets(bucket_merge, states, Arc::clone(&merge.state_schema), context)
 }
 

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator, Plan, Relabel, replace_children};
+use coldq_fragment::{ExchangeInput, Expression, Operator, Partitioner, Plan, Relabel, Routing, replace_children};
 use coldq_functions::AggregateId;
 use coldq_operators::hash_aggregate::{CountSets, SplitSets};
+use coldq_protocol::StageInput;
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
@@ -18,7 +19,6 @@ use crate::cost::{
     AGGREGATE_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, MERGE_SECONDS_PER_ROW, estimate_row_bytes,
     estimate_transfer_seconds,
 };
-use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::add_required_sorts;
 use crate::distribute::top_rows::answer_aggregate_from_statistics;
@@ -37,6 +37,9 @@ pub(crate) struct AggregateSize {
 /// The size of a value in a state.
 pub(crate) const VALUE_BYTES: f64 = 8.0;
 pub(crate) const SORT_SECONDS_PER_VALUE: f64 = 20e-9;
+/// A task's share of the distinct values is at least this many buckets of the largest group.
+const BUCKETS_PER_TASK: f64 = 6.0;
+const MIN_BUCKET_PARTITION_COUNT: u32 = 8192;
 
 impl AggregateSize {
     /// Returns the number of values of `function` that the tasks of `input` hold for their largest group.
@@ -96,10 +99,8 @@ impl Distributor {
         if should_bracket {
             states = self.collapse_runs(aggregate, states, row_count, &size)?;
         }
-        let bucket_count =
-            self.cost_model.choose_consumer_count(VALUE_BYTES * set_size, SORT_SECONDS_PER_VALUE * set_size);
-        if bucket_count > 1 {
-            states = self.count_sets(aggregate, states, bucket_count, &size)?.into();
+        if self.cost_model.choose_consumer_count(VALUE_BYTES * set_size, SORT_SECONDS_PER_VALUE * set_size) > 1 {
+            states = self.count_sets(aggregate, states, VALUE_BYTES * set_size, &size)?.into();
         }
         Ok(self.merge_partial_states(aggregate, states, &size, required)?.into())
     }
@@ -125,33 +126,45 @@ impl Distributor {
         &mut self,
         aggregate: &AggregateExec,
         states: Relation,
-        bucket_count: u32,
+        largest_group_bytes: f64,
         size: &AggregateSize,
     ) -> Result<Fragment> {
         let merge = create_aggregate(aggregate, AggregateMode::Final, &states.fragments[0].plan)?;
-        let splitter = SplitSets::try_new(merge.downcast_ref().expect("`merge` is an aggregate"), bucket_count)?;
-        let states = states.map_fragments(|fragment| {
-            let (plan, byte_count) =
-                (splitter.clone().into_plan(vec![Arc::clone(&fragment.plan)])?, fragment.byte_count);
-            Ok(Fragment { byte_count, ..fragment.extend(plan, 1.0, MERGE_SECONDS_PER_ROW, &[]) })
-        })?;
-        let (schema, byte_count) = (states.get_schema(), states.get_byte_count());
-        let keys = &list_columns(&schema)[..=aggregate.group_expr().num_group_exprs()];
+        let byte_count = states.get_byte_count().max(largest_group_bytes);
         let task_count =
             self.cost_model.choose_consumer_count(byte_count, byte_count / VALUE_BYTES * SORT_SECONDS_PER_VALUE);
         let task_count = self.choose_elastic_width(task_count, &[&states]);
-        let buckets = self.partition_by_hash(states, keys, task_count, KEEP_ROWS)?;
+        let bucket_count = BUCKETS_PER_TASK * f64::from(task_count) * largest_group_bytes / byte_count;
+        let bucket_count = (bucket_count.max(BUCKETS_PER_TASK) as u32).next_power_of_two();
+        let partition_count = bucket_count.max(task_count.next_power_of_two()).max(MIN_BUCKET_PARTITION_COUNT);
+        let merge = merge.downcast_ref().expect("`merge` is an aggregate");
+        let splitter = SplitSets::try_new(merge, bucket_count, partition_count)?;
+        let states = states.map_fragments(|fragment| {
+            let (plan, byte_count) =
+                (splitter.clone().into_plan(vec![Arc::clone(&fragment.plan)])?, fragment.byte_count);
+            let row_fraction =
+                (byte_count / VALUE_BYTES / fragment.row_count.max(1.0)).clamp(1.0, f64::from(bucket_count));
+            Ok(Fragment { byte_count, ..fragment.extend(plan, row_fraction, MERGE_SECONDS_PER_ROW, &[]) })
+        })?;
+        let schema = states.get_schema();
         let names = schema.fields().iter().map(|field| field.name().clone());
-        let merge = AggregateExec::try_new(
-            AggregateMode::PartialReduce,
-            PhysicalGroupBy::new_single(keys.iter().cloned().zip(names).collect()),
-            aggregate.aggr_expr().to_vec(),
-            vec![None; aggregate.aggr_expr().len()],
-            Arc::clone(&buckets.plan),
-            aggregate.input_schema(),
-        )?;
+        let keys = list_columns(&schema).into_iter().zip(names).take(1 + aggregate.group_expr().num_group_exprs());
+        let group_by = PhysicalGroupBy::new_single(keys.collect());
+        let merge_buckets = |input: Plan| -> Result<Plan> {
+            let (functions, filters) = (aggregate.aggr_expr().to_vec(), vec![None; aggregate.aggr_expr().len()]);
+            let (mode, schema) = (AggregateMode::PartialReduce, aggregate.input_schema());
+            Ok(Arc::new(AggregateExec::try_new(mode, group_by.clone(), functions, filters, input, schema)?))
+        };
+        // Even if no value repeats, the gaps of a merged list take fewer bits.
+        let combine_states = |fragment: Fragment| Ok(Fragment { plan: merge_buckets(fragment.plan)?, ..fragment });
+        let routing = Routing { partitioner: Partitioner::Range(0), partition_count };
+        let buckets = self.route_rows(states, &routing, task_count, &combine_states)?;
+        // As under a hash, every producer has rows in all partitions.
+        let sources = ExchangeInput::find_in(&buckets.plan).expect("route_rows returns a reader").get_sources();
+        let sources = sources.iter().map(|&source| StageInput { has_key_ranges: false, ..source });
+        let merge = merge_buckets(ExchangeInput::new(sources.collect(), schema).into_plan(Vec::new())?)?;
         let row_fraction = (size.group_count * f64::from(bucket_count) / buckets.row_count.max(1.0)).min(1.0);
-        Ok(buckets.extend(CountSets.into_plan(vec![Arc::new(merge)])?, row_fraction, MERGE_SECONDS_PER_ROW, &[]))
+        Ok(buckets.extend(CountSets.into_plan(vec![merge])?, row_fraction, MERGE_SECONDS_PER_ROW, &[]))
     }
 
     fn compute_partial_states(

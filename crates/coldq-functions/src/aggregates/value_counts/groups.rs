@@ -17,6 +17,8 @@ use crate::sort_by_group;
 /// With at most this many groups, rows go directly to their sets.
 const MAX_DIRECT_GROUP_COUNT: usize = 256;
 const MAX_PENDING_BYTES: usize = 2 << 20;
+/// A shorter run of one of many groups is added like rows.
+const MIN_DIRECT_RUN_LENGTH: usize = 32;
 
 /// The methods that add values return false, and add none, if one does not fit the type of the keys.
 pub(super) trait GroupValues: Send + Sync {
@@ -94,6 +96,13 @@ impl<K: Key> Multisets<K> {
         }
     }
 
+    fn limit_pending_keys(&mut self) {
+        let key_bytes = size_of::<K>() + self.pending_keys.last().map_or(0, Key::get_heap_size);
+        if self.pending_keys.len() >= self.sets.len().max(MAX_PENDING_BYTES / key_bytes) {
+            self.flush_pending_keys();
+        }
+    }
+
     /// Calls `emit` with each set and its pending keys.
     fn emit_sets(&mut self, emit_to: EmitTo, mut emit: impl FnMut(Multiset<K>, &mut Vec<K>)) {
         if emit_to != EmitTo::All {
@@ -108,6 +117,19 @@ impl<K: Key> Multisets<K> {
         }
         self.set_bytes = self.sets.iter().map(Multiset::get_memory_size).sum();
     }
+}
+
+/// Sorts `keys[start..]`, and removes its repeated values.
+fn sort_distinct_keys<K: Key>(keys: &mut Vec<K>, start: usize) {
+    let run = &mut keys[start..];
+    K::sort_keys(run);
+    let Some(mut last_index) = run.windows(2).position(|pair| pair[0] == pair[1]) else { return };
+    // Without a branch, whose outcome would be random if some values repeat.
+    for index in last_index + 1..run.len() {
+        last_index += usize::from(run[index] != run[last_index]);
+        run[last_index] = std::mem::take(&mut run[index]);
+    }
+    keys.truncate(start + last_index + 1);
 }
 
 impl<K: Key> GroupValues for Multisets<K> {
@@ -132,10 +154,7 @@ impl<K: Key> GroupValues for Multisets<K> {
                 self.pending_groups.extend(selection.valid_indices().map(|row| groups[row] as u32));
             }
         }
-        let key_bytes = size_of::<K>() + self.pending_keys.last().map_or(0, Key::get_heap_size);
-        if self.pending_keys.len() >= self.sets.len().max(MAX_PENDING_BYTES / key_bytes) {
-            self.flush_pending_keys();
-        }
+        self.limit_pending_keys();
         Ok(true)
     }
 
@@ -145,6 +164,14 @@ impl<K: Key> GroupValues for Multisets<K> {
             counts.into_iter().flat_map(|counts| iterate_counts(counts.as_list())).chain(std::iter::repeat(&[][..]));
         for (&group, range, counts) in itertools::izip!(groups, iterate_ranges(values.as_list()), counts) {
             let (counted_keys, single_keys) = keys.as_ref()[range].split_at(counts.len());
+            if counts.is_empty()
+                && single_keys.len() < MIN_DIRECT_RUN_LENGTH
+                && self.sets.len() > MAX_DIRECT_GROUP_COUNT
+            {
+                self.pending_keys.extend_from_slice(single_keys);
+                self.pending_groups.resize(self.pending_keys.len(), group as u32);
+                continue;
+            }
             self.update_set(group, |set| {
                 for (key, &count) in std::iter::zip(counted_keys, counts) {
                     match count {
@@ -156,22 +183,28 @@ impl<K: Key> GroupValues for Multisets<K> {
                 set.extend_keys(single_keys);
             });
         }
+        self.limit_pending_keys();
         Ok(true)
     }
 
     fn emit_runs(&mut self, emit_to: EmitTo, has_counts: bool) -> Result<[ArrayRef; 2]> {
         let capacity = self.pending_keys.len() + self.sets.iter().map(Multiset::count_stored_values).sum::<usize>();
-        let (mut keys, mut counts) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let (mut keys, mut counts) =
+            (Vec::with_capacity(capacity), Vec::with_capacity(if has_counts { capacity } else { 0 }));
         let (mut key_lengths, mut count_lengths) = (Vec::new(), Vec::new());
         self.emit_sets(emit_to, |set, buffer| {
             let (key_start, count_start) = (keys.len(), counts.len());
             keys.append(buffer);
-            if !has_counts && !K::IS_CHEAP_TO_SORT && set.has_mostly_unique_values() {
-                set.append_values(&mut keys);
-            } else {
+            if has_counts {
                 set.sort_values(&mut keys, key_start, &mut counts);
-                let last_index = counts[count_start..].iter().rposition(|&count| has_counts && count > 1);
+                let last_index = counts[count_start..].iter().rposition(|&count| count > 1);
                 counts.truncate(count_start + last_index.map_or(0, |index| index + 1));
+            } else {
+                let should_sort = K::IS_CHEAP_TO_SORT || !set.has_mostly_unique_values();
+                set.append_values(&mut keys);
+                if should_sort {
+                    sort_distinct_keys(&mut keys, key_start);
+                }
             }
             key_lengths.push(keys.len() - key_start);
             count_lengths.push(counts.len() - count_start);

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, Int64Array, StringViewArray, new_empty_array,
+    Array, ArrayRef, AsArray, BinaryViewArray, Int64Array, StringViewArray, UInt64Array, new_empty_array,
 };
 use datafusion::arrow::buffer::ScalarBuffer;
 use datafusion::arrow::compute::cast;
@@ -14,9 +14,11 @@ use datafusion::arrow::datatypes::{
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 use foldhash::quality::FixedState;
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::call_kernel;
+use crate::counting_sort::count_distinct_integers;
 use crate::kernels::relabel_array;
 use crate::types::{HUGEINT, INTERVAL};
 use crate::{map_values, sort_integers};
@@ -38,6 +40,9 @@ pub(super) trait Key: Clone + Default + Ord + Send + Sync + 'static {
     fn sort_keys(keys: &mut [Self]) {
         keys.sort();
     }
+
+    /// May reorder `keys`.
+    fn count_distinct_keys(keys: &mut [Self]) -> usize;
 
     fn get_heap_size(&self) -> usize {
         0
@@ -76,7 +81,7 @@ impl Key for i64 {
                 (value.nanoseconds, value.months | value.days == 0)
             }),
             DataType::UInt64 => {
-                map_values(values.as_primitive::<UInt64Type>().values(), |value| (value as i64, value as i64 >= 0))
+                map_values(values.as_primitive::<UInt64Type>().values(), |value| (value as i64 ^ i64::MIN, true))
             }
             other if other.is_primitive() || *other == DataType::Boolean => {
                 return Ok(Some(cast(values, &DataType::Int64)?.as_primitive::<Int64Type>().values().clone()));
@@ -87,6 +92,10 @@ impl Key for i64 {
     }
 
     fn decode_keys(keys: Vec<Self>, data_type: &DataType) -> Result<ArrayRef> {
+        if *data_type == DataType::UInt64 {
+            let values: Vec<u64> = keys.into_iter().map(|key| (key ^ i64::MIN) as u64).collect();
+            return Ok(Arc::new(UInt64Array::from(values)));
+        }
         let keys = Int64Array::from(keys);
         Ok(match data_type {
             DataType::Float32 | DataType::Float64 => {
@@ -111,6 +120,10 @@ impl Key for i64 {
 
     fn sort_keys(keys: &mut [Self]) {
         sort_integers(keys);
+    }
+
+    fn count_distinct_keys(keys: &mut [Self]) -> usize {
+        count_distinct_integers(keys)
     }
 
     #[inline(always)]
@@ -178,6 +191,13 @@ impl<const IS_ORDERED: bool> Key for WideKey<IS_ORDERED> {
         let converter = create_converter(data_type)?;
         let parser = converter.parser();
         Ok(converter.convert_rows(keys.map(|key| parser.parse(key)))?.pop().expect("a row has a column"))
+    }
+
+    fn count_distinct_keys(keys: &mut [Self]) -> usize {
+        let mut hashes = keys.iter().map(|key| (key.compute_hash(), key)).collect_vec();
+        hashes.sort_unstable_by_key(|&(hash, _)| hash);
+        hashes.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::sort_unstable);
+        hashes.into_iter().dedup().count()
     }
 
     fn compute_hash(&self) -> u64 {

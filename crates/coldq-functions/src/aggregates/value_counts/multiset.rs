@@ -1,7 +1,5 @@
 //! The values of one group: counted if they repeat, and listed if they do not.
 
-use itertools::Itertools;
-
 use super::count_table::CountTable;
 use super::keys::Key;
 
@@ -181,14 +179,7 @@ impl<K: Key> Multiset<K> {
             return rest.counts.get_key_count();
         }
         self.append_values(keys);
-        if !K::IS_CHEAP_TO_SORT {
-            let mut hashes = keys.iter().map(|key| (key.compute_hash(), key)).collect_vec();
-            hashes.sort_unstable_by_key(|&(hash, _)| hash);
-            hashes.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::sort_unstable);
-            return hashes.into_iter().dedup().count();
-        }
-        K::sort_keys(keys);
-        keys.len() - keys.windows(2).filter(|pair| pair[0] == pair[1]).count()
+        K::count_distinct_keys(keys)
     }
 
     /// Appends the value at each of `ranks`, which ascend, to `selected`.
