@@ -46,6 +46,8 @@ PLAN_FEATURES = {
     "strategy chosen at run time": r"only if: stage",
     "width chosen at run time": r", elastic",
     "band join": r"BandJoinExec",
+    "band aggregate": r"BandAggregateExec",
+    "band aggregate across cells": r"BandAggregateExec: mode=summaries",
     "equi-join in cells": rf"HashJoinExec{SAME_STAGE}TableScanExec.*cell_count",
     "band join in cells": rf"BandJoinExec{SAME_STAGE}TableScanExec.*cell_count",
     "aggregate in cells": r"AggregateExec: mode=Single.*\n(?:.*Projection.*\n)*.*TableScanExec.*cell_count",

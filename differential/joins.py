@@ -63,7 +63,7 @@ def _draw_variable_bound(generator: ExpressionGenerator, base: Value, left: Rela
     return f"{base.sql} + {offset} % 3" if base.kind in NUMBER_KINDS else base.sql
 
 
-def _draw_band(generator: ExpressionGenerator, left: Relation, right: Relation) -> str:
+def draw_band(generator: ExpressionGenerator, left: Relation, right: Relation) -> str:
     random = generator.random
     point, base = random.sample(draw_pair(generator, left, right, random.choice(("ts",) * 5 + ("id", "price"))), 2)
 
@@ -76,6 +76,9 @@ def _draw_band(generator: ExpressionGenerator, left: Relation, right: Relation) 
     lower, upper = draw_bound("----+"), draw_bound("++++-")
     if generator.draw_flag(0.1):
         return f"{lower} <= {point.sql} AND {point.sql} < {_draw_variable_bound(generator, base, left, right)}"
+    if generator.draw_flag(0.06):
+        end = f"CASE WHEN {generator.draw_predicate(left if base in left.columns else right, 0)} THEN {upper} END"
+        return f"{point.sql} >= {lower} AND ({point.sql} < {end} OR {end} IS NULL)"
     if generator.draw_flag(0.5):
         return f"{point.sql} BETWEEN {lower} AND {upper}"
     return f"{point.sql} {random.choice(('>', '>='))} {lower} AND {upper} {random.choice(('>', '>='))} {point.sql}"
@@ -97,7 +100,7 @@ def draw_join_condition(generator: ExpressionGenerator, left: Relation, right: R
     }
     conditions = []
     if generator.draw_flag(0.3):
-        conditions.append(_draw_band(generator, left, right))
+        conditions.append(draw_band(generator, left, right))
         match_count *= 0.15
     key_count = random.choice(
         (0, 1, 1, 1, 2, 3) if conditions or pair_count < MAX_NESTED_LOOP_PAIR_COUNT else (1, 1, 2)

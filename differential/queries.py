@@ -5,6 +5,7 @@ from dataclasses import replace
 from itertools import count
 from random import Random
 
+from differential.band_aggregates import draw_band_select
 from differential.expressions import COMPARISONS, ExpressionGenerator
 from differential.functions import draw_aggregate, draw_holistic_aggregate, draw_window_calls
 from differential.joins import (
@@ -154,6 +155,11 @@ class QueryGenerator(ExpressionGenerator):
         condition = f"{inner_key.sql} = {outer_key.sql} AND {number.sql} {self.random.choice('<>')} {outer_mean.sql}"
         scalar = Value(f"(SELECT {aggregate.sql} FROM {inner.sql} WHERE {condition})", aggregate.kind)
         return self._select_rows(outer, [*outer.columns, scalar], f"FROM {outer.sql}")
+
+    def _draw_band_aggregation(self, depth: int) -> Relation:
+        left = self._draw_small_input() if self.draw_flag(0.1) else self._draw_input(depth)
+        select = draw_band_select(self, left, self._draw_table())
+        return self._create_select(select.items, select.clauses, left.row_count, select.unique_key)
 
     def _draw_bars(self) -> Relation:
         """Returns aggregates or windows by symbol and time, which can run in the cells of the operator above."""
@@ -401,6 +407,8 @@ class QueryGenerator(ExpressionGenerator):
         shape = self.random.choices(list(shapes), list(shapes.values()))[0]
         if self.draw_flag(0.02):
             query = self._draw_float_correlation()
+        elif self.draw_flag(0.05):
+            query = self._draw_band_aggregation(depth)
         elif shape == "set":
             query = self._draw_set_operation(depth)
         else:

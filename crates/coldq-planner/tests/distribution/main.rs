@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod asof;
+mod band_aggregates;
 mod cells;
 mod declared_partitioning;
 mod declared_properties;
