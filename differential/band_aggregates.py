@@ -44,7 +44,9 @@ def draw_band_select(generator: ExpressionGenerator, left: Relation, right: Rela
     if form.endswith("JOIN"):
         pairs = combine_scopes(left, right)
         scopes = [replace(pairs, columns=side.columns) for side in (right, left, pairs)]
-        calls = [_draw_mergeable_aggregate(generator, scope) for scope in random.choices(scopes, (20, 3, 1), k=call_count)]
+        calls = [
+            _draw_mergeable_aggregate(generator, scope) for scope in random.choices(scopes, (20, 3, 1), k=call_count)
+        ]
         origins = random.choice((("id", "symbol", "ts"), ("symbol", "ts"), ("id",), ("symbol",), ("venue",), ()))
         keys = [key for origin in origins if (key := left.find_column(origin))]
         clauses = f"FROM {left.sql} {form} {right.sql} ON {condition}" + f" GROUP BY {join_sql(keys)}" * bool(keys)

@@ -5,8 +5,13 @@
 //! two searches find a probe row's candidates. If the build intervals have equal widths, every candidate overlaps, and
 //! the time is linear in the input and the output. Otherwise blocks of candidates that all end too early are skipped.
 
+mod aggregate;
 mod index;
 mod operator;
 mod run;
 
+pub use aggregate::{
+    BandAggregate, BandBound, BandBounds, BandCall, BandCells, BandMode, BandSpecification, CellOutput, ReadCellOutput,
+    RouteBands,
+};
 pub use operator::{BandJoin, BandSide, ColumnSource, Columns, RowOutput};

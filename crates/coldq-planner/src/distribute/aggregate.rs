@@ -42,6 +42,11 @@ const BUCKETS_PER_TASK: f64 = 6.0;
 const MIN_BUCKET_PARTITION_COUNT: u32 = 8192;
 
 impl AggregateSize {
+    /// For states of a fixed size that have been computed already.
+    pub fn from_group_count(group_count: f64) -> Self {
+        Self { group_count, set_count: 1.0, seconds_per_row: 0.0, value_counts: Vec::new() }
+    }
+
     /// Returns the number of values of `function` that the tasks of `input` hold for their largest group.
     pub fn count_largest_group(&self, function: AggregateId, input: &Relation) -> f64 {
         // Statistics do not show skew. By Zipf's law the largest of 8,000 groups has 10% of the rows.
@@ -56,6 +61,9 @@ impl Distributor {
         let Some(aggregate) = find_raw_aggregate(node) else { return self.run_in_one_task(node) };
         if let Some(plan) = answer_aggregate_from_statistics(node)? {
             return self.distribute(&plan, required);
+        }
+        if let Some(relation) = self.distribute_band_aggregate(aggregate, required)? {
+            return Ok(relation);
         }
         let group_by = aggregate.group_expr();
         let input_row_count = self.estimator.estimate_row_count(aggregate.input())?.max(1.0);

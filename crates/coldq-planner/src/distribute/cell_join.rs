@@ -23,7 +23,7 @@ use crate::statistics::CardinalityEstimator;
 use crate::time_bounds::split_shift;
 
 /// A smaller input is cheap to broadcast, unless the other input is hardly larger.
-const MIN_CELL_JOIN_BYTES: f64 = 2e6;
+pub(crate) const MIN_CELL_JOIN_BYTES: f64 = 2e6;
 /// Cells cannot divide the rows of one time, so an equality needs many distinct times for each cell.
 pub(crate) const MIN_TIMES_PER_CELL: f64 = 10.0;
 /// A band that reaches more cells than this copies more rows than hash partitioning moves.

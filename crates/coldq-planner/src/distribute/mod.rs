@@ -5,6 +5,7 @@
 
 pub(crate) mod aggregate;
 mod asof;
+mod band_aggregate;
 mod cell_aggregate;
 mod cell_join;
 mod cell_sort;

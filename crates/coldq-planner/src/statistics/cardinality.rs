@@ -34,7 +34,7 @@ use crate::columns::get_column_index;
 use crate::distribute::aggregate::find_raw_aggregate;
 use crate::distribute::shared_rows::SharedRows;
 use crate::join_columns::JoinColumns;
-use crate::physical::band::detect_band_join;
+use crate::physical::band::{BandAggregation, detect_band_join};
 use crate::time_bounds::get_integer_literal;
 
 /// Assumed for a leaf without statistics, such as a generated series.
@@ -183,6 +183,9 @@ impl CardinalityEstimator {
                     _ => continue,
                 };
                 column.distinct_count = Precision::Inexact(count as usize + 1);
+            }
+            for band in BandAggregation::list_choices(aggregate)? {
+                group_count = group_count.min(self.estimate_row_count(&band.get_inputs(&band.join)[0])?);
             }
             row_count = Some(group_count.max(1.0));
         } else if let Some(operator) = KeepTopRows::find_in(node) {

@@ -39,7 +39,9 @@ async fn check_grouped_joins(join: &str) -> Result<()> {
     ];
     check_queries(cases.map(|(keys, (first, last))| {
         let band = format_band(first, last);
-        format!("SELECT {keys}, {AGGREGATES} FROM trades t {join} quotes q ON t.symbol = q.symbol AND {band} GROUP BY ALL")
+        format!(
+            "SELECT {keys}, {AGGREGATES} FROM trades t {join} quotes q ON t.symbol = q.symbol AND {band} GROUP BY ALL"
+        )
     }))
     .await
 }

@@ -1,6 +1,8 @@
 //! Recognizes the hash joins and nested loop joins that are band joins.
 
+mod aggregation;
 mod difference;
+mod open_bounds;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +22,9 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_joi
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use itertools::Itertools;
 
+pub(crate) use self::aggregation::BandAggregation;
 use self::difference::find_difference_bounds;
+use self::open_bounds::close_open_bound;
 
 /// `lower <= upper + upper_offset`, where `upper` reads side `upper_side` and `lower` reads the other.
 struct Inequality {
@@ -47,7 +51,7 @@ fn bind_operand(operand: &Expression, filter: &JoinFilter) -> Option<(usize, Exp
 }
 
 /// Returns the inequalities between the two sides that `conjunct` states or implies.
-fn parse_inequalities(conjunct_index: usize, conjunct: &Expression, filter: &JoinFilter) -> Vec<Inequality> {
+fn parse_inequalities(conjunct_index: Option<usize>, conjunct: &Expression, filter: &JoinFilter) -> Vec<Inequality> {
     let Some(binary) = conjunct.downcast_ref::<BinaryExpr>().filter(|_| !is_volatile(conjunct)) else {
         return Vec::new();
     };
@@ -71,7 +75,7 @@ fn parse_inequalities(conjunct_index: usize, conjunct: &Expression, filter: &Joi
     let is_strict = matches!(binary.op(), Operator::Lt | Operator::Gt);
     let implied = find_difference_bounds(lower, upper, filter.schema()).into_iter();
     let implied = implied.map(|bound| create_inequality(None, &bound.minuend, &bound.subtrahend, bound.maximum));
-    implied.chain([create_inequality(Some(conjunct_index), lower, upper, -i64::from(is_strict))]).flatten().collect()
+    implied.chain([create_inequality(conjunct_index, lower, upper, -i64::from(is_strict))]).flatten().collect()
 }
 
 /// Counts the sides whose two bounds read the same columns. Such an interval is probably short.
@@ -95,8 +99,11 @@ pub(crate) fn detect_band_join(join: &Plan) -> Result<Option<BandJoin>> {
     };
     let Some(filter) = filter else { return Ok(None) };
     let conjuncts = split_conjunction(filter.expression());
+    let close_bound = |conjunct| close_open_bound(conjunct, &conjuncts, filter);
+    let closed_bounds = conjuncts.iter().copied().filter_map(close_bound);
     let inequalities =
-        conjuncts.iter().enumerate().flat_map(|(index, conjunct)| parse_inequalities(index, conjunct, filter));
+        conjuncts.iter().enumerate().flat_map(|(index, conjunct)| parse_inequalities(Some(index), conjunct, filter));
+    let inequalities = closed_bounds.flat_map(|bound| parse_inequalities(None, &bound, filter)).chain(inequalities);
     let (left_bounded, right_bounded): (Vec<_>, Vec<_>) =
         inequalities.partition(|inequality| inequality.upper_side == 0);
     let pairs = left_bounded.iter().cartesian_product(&right_bounded);

@@ -1,0 +1,186 @@
+//! Gives left rows the states of their bands, once all right rows are in their slots.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray, UInt32Array,
+};
+use datafusion::arrow::compute::{concat, take_arrays};
+use datafusion::arrow::datatypes::{Int64Type, Schema};
+use datafusion::common::exec_err;
+use datafusion::error::Result;
+use itertools::{Itertools, izip};
+
+use super::bounds::Bands;
+use super::cell_outputs::DEFERRED_COLUMN_COUNT;
+use super::slots::{PADDING_SLOTS, Slots};
+use super::state_tree::StateTree;
+use super::{BandAggregate, BandCells, BandMode, CellOutput};
+
+pub(super) type OutputBatch = (CellOutput, RecordBatch);
+
+/// Ascending left rows, each with the slots that it merges.
+#[derive(Default)]
+struct Selection {
+    row_indices: Vec<u32>,
+    ranges: Vec<Range<u32>>,
+}
+
+impl Selection {
+    fn add_row(&mut self, row_index: u32, slots: Option<Range<u32>>) {
+        if let Some(slots) = slots {
+            self.row_indices.push(row_index);
+            self.ranges.push(slots);
+        }
+    }
+}
+
+pub(super) struct Prober {
+    operator: BandAggregate,
+    slots: Slots,
+    tree: StateTree,
+    /// Entry `i` counts the slots before `i` that have rows.
+    filled_counts: Vec<u32>,
+    hints: Vec<[u32; 2]>,
+}
+
+impl Prober {
+    pub fn new(operator: &BandAggregate, (slots, tree): (Slots, StateTree)) -> Self {
+        let mut filled_count = 0;
+        let count_slot = |&has_rows: &bool| {
+            filled_count += u32::from(has_rows);
+            filled_count
+        };
+        let filled_counts = [0].into_iter().chain(slots.has_rows.iter().map(count_slot)).collect();
+        Self {
+            operator: operator.clone(),
+            hints: vec![[0; 2]; slots.interner.get_key_count()],
+            slots,
+            tree,
+            filled_counts,
+        }
+    }
+
+    /// Returns the slots of a band, unless they have no rows.
+    #[inline]
+    fn find_matches(&mut self, key_id: u32, band: [i64; 2]) -> Option<Range<u32>> {
+        let slots = self.slots.find_slots(key_id, band, &mut self.hints);
+        (self.filled_counts[slots.start as usize] < self.filled_counts[slots.end as usize]).then_some(slots)
+    }
+
+    pub fn probe_batch(&mut self, rows: &RecordBatch) -> Result<Vec<OutputBatch>> {
+        let BandAggregate { specification, mode, .. } = self.operator.clone();
+        let key_ids = self.slots.interner.find_keys(&specification.left_keys, rows)?;
+        let (bands, mut selection) = (specification.bounds.evaluate_bands(rows)?, Selection::default());
+        match &mode {
+            BandMode::Complete => {
+                let padding = specification.pads_unmatched_rows.then_some(PADDING_SLOTS);
+                for (row_index, key_id, band) in izip!(0.., key_ids, bands.ends) {
+                    selection.add_row(row_index, self.find_matches(key_id, band).or(padding.clone()));
+                }
+            }
+            BandMode::Cell(cells) => return self.probe_cell(cells, rows, &key_ids, &bands),
+            BandMode::Summaries => {
+                let [.., firsts, lasts, flags] = rows.columns() else {
+                    unreachable!("deferred rows have these columns")
+                };
+                let [firsts, lasts] = [firsts, lasts].map(|times| times.as_primitive::<Int64Type>().values());
+                for (row_index, key_id, band, &first, &last, is_unmatched) in
+                    izip!(0.., key_ids, bands.ends, firsts, lasts, flags.as_boolean().values())
+                {
+                    let is_padded = is_unmatched && self.find_matches(key_id, [first, band[1]]).is_none();
+                    let slots = if is_padded { Some(PADDING_SLOTS) } else { self.find_matches(key_id, [first, last]) };
+                    selection.add_row(row_index, slots);
+                }
+                let left_rows = rows.project(&(0..rows.num_columns() - DEFERRED_COLUMN_COUNT).collect_vec())?;
+                return Ok(vec![self.emit_states(CellOutput::InnerStates, &left_rows, selection)?]);
+            }
+        }
+        Ok(vec![self.emit_states(CellOutput::InnerStates, rows, selection)?])
+    }
+
+    fn probe_cell(
+        &mut self,
+        cells: &BandCells,
+        rows: &RecordBatch,
+        key_ids: &[u32],
+        bands: &Bands,
+    ) -> Result<Vec<OutputBatch>> {
+        let (cell_index, pads_rows) = (self.operator.cell_index, self.operator.specification.pads_unmatched_rows);
+        let (mut inner, mut crossing, mut deferred) = (Selection::default(), Selection::default(), Vec::new());
+        for (row_index, &key_id, &band, [first, last]) in
+            izip!(0.., key_ids, &bands.ends, cells.locate_bands(rows, bands)?)
+        {
+            match (first.cell_index == cell_index, last.cell_index == cell_index) {
+                (true, true) => {
+                    inner.add_row(row_index, self.find_matches(key_id, band).or(pads_rows.then_some(PADDING_SLOTS)))
+                }
+                (true, false) => {
+                    let slots = self.find_matches(key_id, band);
+                    let is_unmatched = pads_rows && slots.is_none();
+                    if is_unmatched || first.last + 1 < last.first {
+                        deferred.push((row_index, first.last + 1, last.first - 1, is_unmatched));
+                    }
+                    crossing.add_row(row_index, slots);
+                }
+                (false, true) => crossing.add_row(row_index, self.find_matches(key_id, band)),
+                (false, false) => {}
+            }
+        }
+        let (row_indices, firsts, lasts, flags): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = deferred.into_iter().multiunzip();
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(Int64Array::from(firsts)),
+            Arc::new(Int64Array::from(lasts)),
+            Arc::new(BooleanArray::from(flags)),
+        ];
+        Ok(vec![
+            self.emit_states(CellOutput::InnerStates, rows, inner)?,
+            self.emit_states(CellOutput::CrossingStates, rows, crossing)?,
+            self.emit_rows(CellOutput::DeferredRows, rows, row_indices, columns)?,
+        ])
+    }
+
+    fn emit_states(&mut self, output: CellOutput, rows: &RecordBatch, selection: Selection) -> Result<OutputBatch> {
+        if !self.slots.errors.is_empty()
+            && let Some(message) = selection.ranges.iter().find_map(|slots| self.slots.find_error(slots))
+        {
+            return exec_err!("{message}");
+        }
+        let states = self.tree.merge_ranges(selection.ranges)?.concat();
+        self.emit_rows(output, rows, selection.row_indices, states)
+    }
+
+    fn emit_rows(
+        &self,
+        output: CellOutput,
+        rows: &RecordBatch,
+        row_indices: Vec<u32>,
+        added_columns: Vec<ArrayRef>,
+    ) -> Result<OutputBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(row_indices.len()));
+        let mut columns = match row_indices.len() == rows.num_rows() {
+            true => rows.columns().to_vec(),
+            false => take_arrays(rows.columns(), &UInt32Array::from(row_indices), None)?,
+        };
+        columns.extend(added_columns);
+        let schema = self.operator.create_schema(output, rows.schema_ref())?;
+        Ok((output, RecordBatch::try_new_with_options(schema, columns, &options)?))
+    }
+
+    pub fn take_summaries(&mut self) -> Result<Option<OutputBatch>> {
+        let (key_ids, keys): (Vec<_>, Vec<_>) = std::mem::take(&mut self.slots.summary_keys).into_iter().unzip();
+        let (key_ids, Some(key_count)) = (key_ids.concat(), keys.first().map(Vec::len)) else { return Ok(None) };
+        let concatenate_key =
+            |index: usize| concat(&keys.iter().map(|columns| &*columns[index]).collect::<Vec<&dyn Array>>());
+        let mut columns: Vec<ArrayRef> = (0..key_count).map(concatenate_key).try_collect()?;
+        let ranges = key_ids.iter().map(|&key_id| self.slots.get_key_slots(key_id)).collect_vec();
+        columns.push(Arc::new(Int64Array::from_iter_values(
+            key_ids.iter().map(|&key_id| self.slots.get_earliest_time(key_id)),
+        )));
+        columns.push(Arc::new(ranges.iter().map(|slots| self.slots.find_error(slots)).collect::<StringViewArray>()));
+        columns.extend(self.tree.merge_ranges(ranges)?.concat());
+        let schema = self.operator.create_schema(CellOutput::Summaries, &Schema::empty())?;
+        Ok(Some((CellOutput::Summaries, RecordBatch::try_new(schema, columns)?)))
+    }
+}
