@@ -5,7 +5,8 @@
 //!
 //! In a backward join, a left row goes to the period of its earliest probe, which is at most `span` before its others. A
 //! match that a cell has found is in the period of its probe, so it goes to the periods of the `span` up to its time. Any
-//! other match is the latest row of its key in its cell, which also goes to all later periods.
+//! other match is the latest row of its key in its cell, which also goes to all later periods. If there are too
+//! many keys and periods for those copies, the periods are cells again, and a third stage resolves their unmatched rows.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use coldq_scan::FREQUENT_VALUE_FRACTION;
 use datafusion::error::Result;
 use itertools::Itertools;
 
-use super::{Join, SECONDS_PER_CANDIDATE, Unresolved, estimate_byte_count};
+use super::{INDEX_SECONDS_PER_PROBE, Join, SECONDS_PER_CANDIDATE, Unresolved, estimate_byte_count};
 use crate::distribute::Distributor;
 use crate::distribute::cells::{CellScan, label_rows};
 use crate::distribute::relation::{Fragment, Relation};
@@ -36,6 +37,13 @@ pub(super) struct DeferredSizes {
     pub shifted_row_count: f64,
     /// The latest right rows of all keys in all cells.
     pub boundary_row_count: f64,
+}
+
+/// The cells in which deferred rows are resolved.
+pub(super) struct Periods {
+    tree: CellTree,
+    /// True if a period gets the latest rows of all cells before it, so that it resolves every row.
+    has_all_latest_rows: bool,
 }
 
 impl Join<'_> {
@@ -87,7 +95,7 @@ impl Distributor {
         scan: &CellScan,
         tree: &CellTree,
         sizes: &DeferredSizes,
-    ) -> Option<CellTree> {
+    ) -> Option<Periods> {
         let probe_count = join.specification.probes.len() as f64;
         let frequent_match_count = join.count_shifted_rows(scan, tree)[1] * probe_count;
         // With a history, periods add a stage.
@@ -95,16 +103,24 @@ impl Distributor {
         if frequent_match_count * SECONDS_PER_CANDIDATE < stage_count * self.cost_model.stage_latency_seconds {
             return None;
         }
-        let count_largest_task = |periods: &CellTree| {
-            let copy_count = sizes.boundary_row_count * (periods.count_cells_per_key() - 1.0) / 2.0
-                + join.count_shifted_rows(scan, periods)[0] * probe_count;
+        // A further stage counts as the rows that a task resolves meanwhile.
+        let stage_row_count = 2.0 * self.cost_model.stage_latency_seconds / SECONDS_PER_CANDIDATE;
+        let count_largest_task = |Periods { tree: periods, has_all_latest_rows }: &Periods| {
+            let latest_copy_count = sizes.boundary_row_count * (periods.count_cells_per_key() - 1.0) / 2.0;
+            let copy_count = join.count_shifted_rows(scan, periods)[0] * probe_count
+                + if *has_all_latest_rows { latest_copy_count } else { 0.0 };
             frequent_match_count / periods.count_max_cells_per_key()
                 + COPY_COST_FACTOR * copy_count / f64::from(tree.get_cell_count())
+                + if *has_all_latest_rows && join.node.get_history().is_none() { 0.0 } else { stage_row_count }
         };
-        let choices = (0..=tree.get_cell_count().ilog2() + 1).map(|exponent| tree.merge_subtrees(1 << exponent));
+        let choices = (0..=tree.get_cell_count().ilog2() + 1).cartesian_product([true, false]);
+        let choices = choices.map(|(exponent, has_all_latest_rows)| Periods {
+            tree: tree.merge_subtrees(1 << exponent),
+            has_all_latest_rows,
+        });
         let choices = choices.map(|periods| (count_largest_task(&periods), periods));
         let (_, periods) = choices.min_by(|left, right| left.0.total_cmp(&right.0))?;
-        (periods.count_max_cells_per_key() > 1.0).then_some(periods)
+        (periods.tree.count_max_cells_per_key() > 1.0).then_some(periods)
     }
 
     /// Resolves the rows that `cells` defer by their cell of `periods`, and within it by the hash of their keys.
@@ -112,14 +128,15 @@ impl Distributor {
         &mut self,
         join: &Join<'_>,
         cells: &mut Fragment,
-        periods: CellTree,
+        Periods { tree, has_all_latest_rows }: Periods,
         sizes: &DeferredSizes,
     ) -> Result<Relation> {
-        let (shifts, span, tree) = (join.list_sorted_shifts(), join.compute_span(), Arc::new(periods));
+        let (shifts, span, tree) = (join.list_sorted_shifts(), join.compute_span(), Arc::new(tree));
         let (left_shift, match_shifts, latest_shifts) = match join.specification.direction {
             Direction::Backward => (shifts[0], (-span, 0), (-span, i64::MAX)),
             Direction::Forward => (shifts[0] + span, (0, span), (i64::MIN, span)),
         };
+        let latest_shifts = if has_all_latest_rows { latest_shifts } else { match_shifts };
         let mut create_output = |output, row_count, columns, (first, last)| {
             let router = RouteToCells { tree: Arc::clone(&tree), columns, shifts: vec![ShiftRange { first, last }] };
             label_rows(self.create_side_output(cells, output, row_count)?, &router)
@@ -135,8 +152,8 @@ impl Distributor {
         let rows = Unresolved { left: left.into(), right: Relation { fragments } };
 
         let byte_count = rows.left.get_byte_count() + rows.right.get_byte_count();
-        let task_count =
-            self.cost_model.choose_consumer_count(byte_count, sizes.shifted_row_count * join.seconds_per_left_row);
+        let seconds = sizes.shifted_row_count * join.seconds_per_left_row + match_count * INDEX_SECONDS_PER_PROBE;
+        let task_count = self.cost_model.choose_consumer_count(byte_count, seconds);
         let task_count = self.choose_elastic_width(task_count, &[&rows.left, &rows.right]);
         let bucket_count = (BUCKETS_PER_TASK * task_count).div_ceil(tree.get_cell_count()).next_power_of_two();
         let mut partition_rows = |relation: Relation, keys: &[Expression]| {
@@ -146,16 +163,30 @@ impl Distributor {
             })?;
             self.route_by_last_column(relation, Partitioner::Range, tree.get_cell_count() * bucket_count, task_count)
         };
-        let inputs = [
+        let mut inputs = [
             partition_rows(rows.left, &join.specification.left_keys)?,
             partition_rows(rows.right, &join.specification.right_keys)?,
         ];
-        if join.node.get_history().is_none() {
+        inputs[1].work_seconds += match_count * INDEX_SECONDS_PER_PROBE;
+        if has_all_latest_rows && join.node.get_history().is_none() {
             return Ok(self.join_partitions(join, inputs, JoinMode::Complete, None)?.into());
         }
         let mode = JoinMode::Cell { probe_filters: Arc::default(), pieces: None };
-        let resolved = self.join_partitions(join, inputs, mode, None)?;
+        let mut resolved = self.join_partitions(join, inputs, mode, None)?;
         let boundary_row_count = join.key_count * tree.count_cells_per_key();
-        self.resolve_deferred_rows(join, resolved, &DeferredSizes { shifted_row_count: 0.0, boundary_row_count }, None)
+        let deferred_count = (boundary_row_count / 4.0).min(sizes.shifted_row_count);
+        let mut rows = self.create_side_outputs(&mut resolved, deferred_count, boundary_row_count.min(match_count))?;
+        if !has_all_latest_rows {
+            // The latest row that a period has seen may be a copy from the next period.
+            rows.right.fragments.push(self.create_side_output(
+                cells,
+                SideOutput::LatestRows,
+                sizes.boundary_row_count,
+            )?);
+        }
+        let task_count = self.choose_resolver_count(join, &rows);
+        let mut relation = self.resolve_rows(join, rows, task_count)?;
+        relation.fragments.insert(0, resolved);
+        Ok(relation)
     }
 }

@@ -16,7 +16,7 @@ mod small_left;
 
 use std::sync::Arc;
 
-use self::horizons::DeferredSizes;
+use self::horizons::{DeferredSizes, Periods};
 use crate::columns::get_column_index;
 use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cells::{
@@ -348,7 +348,7 @@ impl Distributor {
         join: &Join<'_>,
         mut cells: Fragment,
         sizes: &DeferredSizes,
-        periods: Option<CellTree>,
+        periods: Option<Periods>,
     ) -> Result<Relation> {
         let mut relation = if let Some(periods) = periods {
             self.resolve_in_periods(join, &mut cells, periods, sizes)?
@@ -394,8 +394,11 @@ impl Distributor {
         if let Some(history) = join.node.get_history() {
             return self.resolve_with_history(join, rows, task_count, history);
         }
-        let inputs = self.partition_by_keys(join, rows, task_count)?;
-        Ok(self.join_partitions(join, inputs, JoinMode::Complete, None)?.into())
+        let is_deferred = rows.left.fragments[0].is_side_output;
+        let [left, right] = self.partition_by_keys(join, rows, task_count)?;
+        // A key with many left rows and few right ones has nearly all of them deferred.
+        let left = if is_deferred { left.share_partitions()? } else { left };
+        Ok(self.join_partitions(join, [left, right], JoinMode::Complete, None)?.into())
     }
 
     fn partition_by_keys(&mut self, join: &Join<'_>, rows: Unresolved, task_count: u32) -> Result<[Fragment; 2]> {

@@ -26,8 +26,13 @@ use crate::row_pipeline::ScanSource;
 /// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
 const MIN_REDUCTION_RATIO: f64 = 200.0;
 const MAX_BROADCAST_LEFT_BYTES: f64 = 10e6;
-/// The windows of the rounds before the last, as fractions of the right input's period: 11 s and 12 min of one session.
-const WINDOW_FRACTIONS: [f64; 2] = [1.0 / 2048.0, 1.0 / 32.0];
+/// The first window is this many times the mean gap between a key's right rows. Most keys are far rarer than the mean.
+const FIRST_WINDOW_GAP_COUNT: f64 = 64.0;
+/// The longest first and last window, as fractions of the right input's period: 11 s and 12 min of one session.
+const MAX_WINDOW_FRACTIONS: [f64; 2] = [1.0 / 2048.0, 1.0 / 32.0];
+/// About the ratio of consecutive windows. It is large because each round adds stages.
+const WINDOW_GROWTH_FACTOR: f64 = 128.0;
+const MAX_WINDOW_COUNT: i32 = 3;
 
 impl Join<'_> {
     fn create_match_condition(&self) -> Result<MatchCondition> {
@@ -82,10 +87,17 @@ impl Join<'_> {
     }
 }
 
-fn list_windows(layout: TimeLayout) -> impl Iterator<Item = SearchWindow> {
+/// Lists the windows of the rounds before the last, which has none.
+fn list_windows(join: &Join<'_>, layout: TimeLayout) -> impl Iterator<Item = SearchWindow> {
+    let [short_length, long_length] = MAX_WINDOW_FRACTIONS.map(|fraction| fraction * layout.duration);
+    let mean_gap = layout.duration * join.key_count / join.right_row_count.max(1.0);
+    let first_length = short_length.min(FIRST_WINDOW_GAP_COUNT * mean_gap);
     // On files that are sorted by the key, a key with a long gap has few row groups.
-    WINDOW_FRACTIONS.into_iter().take(if layout.is_sorted_by_key { 1 } else { 2 }).map(move |fraction| SearchWindow {
-        max_length: (fraction * layout.duration).ceil() as i64,
+    let ratio = if layout.is_sorted_by_key { short_length } else { long_length } / first_length;
+    let step_count = (ratio.log(WINDOW_GROWTH_FACTOR).round() as i32).min(MAX_WINDOW_COUNT - 1);
+    let first_length = if step_count == 0 { first_length * ratio } else { first_length };
+    (0..=step_count).map(move |index| SearchWindow {
+        max_length: (first_length * ratio.powf(f64::from(index) / f64::from(step_count.max(1)))).ceil() as i64,
         max_total_length: if layout.is_sorted_by_key { i64::MAX } else { (MAX_SELECTIVITY * layout.duration) as i64 },
         max_window_count: (MAX_SELECTIVITY / layout.point_selectivity) as usize,
     })
@@ -113,7 +125,7 @@ impl Distributor {
         };
         let window_count = filtered
             .time_layout
-            .and_then(|layout| list_windows(layout).next())
+            .and_then(|layout| list_windows(join, layout).next())
             .map_or(0, |window| window.max_window_count);
         let max_row_count = max_row_count.min((window_count / join.specification.probes.len()) as f64);
         if low_row_count > max_row_count {
@@ -159,8 +171,10 @@ impl Distributor {
             unresolved.row_count = join.left_row_count;
             // A join in the right input may emit wrong rows outside the domain, which a complete one makes harmless.
             let has_joins = right.exists(|node| Ok(node.children().len() > 1))?;
-            let window =
-                filtered.time_layout.filter(|_| !has_joins).and_then(|layout| list_windows(layout).nth(domains.len()));
+            let window = filtered
+                .time_layout
+                .filter(|_| !has_joins)
+                .and_then(|layout| list_windows(join, layout).nth(domains.len()));
             domains.push(self.commit_domain(&filtered, unresolved.into(), condition.source.clone(), window)?);
             if window.is_none() {
                 break filtered.plan;
