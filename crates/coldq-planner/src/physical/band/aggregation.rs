@@ -128,10 +128,13 @@ fn add_call(
             _ => return Ok(None),
         }]
     };
-    // A state of NULLs is skipped when it is merged.
+    // A state of NULLs is skipped when it is merged, but that of `count` is not nullable.
+    let empty_state = (AggregateId::identify_function(function.fun()) == Some(AggregateId::Count)).then(|| lit(0_i64));
     let condition = conjunction_opt(left_conditions);
     let apply_condition = |state: Expression| match &condition {
-        Some(condition) => Ok(Arc::new(CaseExpr::try_new(None, vec![(Arc::clone(condition), state)], None)?) as _),
+        Some(condition) => {
+            Ok(Arc::new(CaseExpr::try_new(None, vec![(Arc::clone(condition), state)], empty_state.clone())?) as _)
+        }
         None => Ok(state),
     };
     let states = states.into_iter().map(apply_condition).collect::<Result<Vec<Expression>>>()?;
