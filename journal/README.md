@@ -37,6 +37,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Ordering inner joins](join-order.md)
 - [Small join inputs and self-joins](join-inputs.md)
 - [Pruning by a join's small input, and joins chosen at run time](join-filters.md)
+- [Pruning by computed bounds, and lists of tuples](computed-bounds.md)
 - [One order of rows at any width](row-order.md)
 
 ## Operators

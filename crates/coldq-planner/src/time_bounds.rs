@@ -144,6 +144,10 @@ pub(crate) fn list_computed_bounds(
 pub(crate) fn find_time_bounds(expression: &Expression, plan: &Plan) -> Result<TimeBounds> {
     let RowPipeline { source, columns, .. } = RowPipeline::decompose(plan)?;
     let (base, shift) = split_shift(&crate::row_pipeline::substitute_columns(expression, &columns)?, &source.schema());
+    let time_type = Some(base.data_type(&source.schema())?).filter(is_cell_time_type);
+    if let Some(time) = time_type.and_then(|time_type| get_integer_literal(&base, &time_type)) {
+        return Ok(shift_bounds((time, time), shift));
+    }
     let Some(column_index) = get_column_index(&base) else { return Ok(UNBOUNDED) };
     let bounds = if let Some(scan) = source.downcast_ref::<TableScanExec>() {
         list_split_bounds(scan, column_index)?.and_then(unite_bounds).unwrap_or(UNBOUNDED)

@@ -126,3 +126,21 @@ async fn tasks_may_share_a_frequent_key_unless_its_other_rows_are_preserved() ->
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_computed_bound_prunes_with_any_comparison() -> Result<()> {
+    for (layout, null_probability) in [(Layout::Sorted, 0.0), (Layout::Arrival, 0.2)] {
+        let database = create_tick_database(layout, QUOTE_COUNT, null_probability).await?;
+        for rows in [
+            "quotes WHERE day >= (SELECT max(day) - 1 FROM trades)",
+            "quotes WHERE (SELECT min(day) + 2 FROM trades) > day",
+            "quotes WHERE ts - INTERVAL 9 SECOND > (SELECT max(ts) - INTERVAL 1 MINUTE FROM trades)",
+            "quotes WHERE day BETWEEN (SELECT min(day) + 3 FROM trades) AND (SELECT max(day) - 3 FROM trades)",
+            "quotes WHERE day <= (SELECT day FROM trades WHERE id % 7 = 9)",
+            "quotes, (SELECT 6::BIGINT AS first_day) WHERE day >= first_day",
+        ] {
+            check_pruning(&database, &format!("SELECT count(*), sum(id) FROM {rows}"), true).await?;
+        }
+    }
+    Ok(())
+}

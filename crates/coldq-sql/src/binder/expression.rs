@@ -280,6 +280,9 @@ impl Scope<'_, '_> {
                     for (index, field) in row.iter().enumerate() {
                         resolver.unify_bounds(field, rows.iter_mut().filter_map(|row| row.get_mut(index)).collect())?;
                     }
+                    if let Some(is_member) = self.test_constant_tuples(row, &rows) {
+                        return Ok(negate_if(*negated, is_member));
+                    }
                     let matches = rows.iter().map(|candidate| self.compare_tuples(row, Operator::Eq, candidate));
                     negate_if(*negated, combine_conditions(matches.collect::<Result<_>>()?, Expr::or))
                 }

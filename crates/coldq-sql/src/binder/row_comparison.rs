@@ -1,10 +1,15 @@
 //! Comparisons of rows such as `(a, b) < (c, d)`, in lexicographic order.
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, Operator};
+use itertools::Itertools;
 
 use super::scope::Scope;
 use crate::overloads::Typed;
+
+/// A shorter list is a disjunction, which prunes by each tuple as a whole.
+const MIN_HASHED_TUPLE_COUNT: usize = 33;
 
 type FieldComparison<'a> = &'a dyn Fn(&Typed, Operator, &Typed) -> Result<Expr>;
 
@@ -39,6 +44,38 @@ impl Scope<'_, '_> {
             return self.compare_rows(left, operator, right);
         }
         compare_fields(left, operator, right, &|left, operator, right| self.compare_nulls_last(left, operator, right))
+    }
+
+    /// Binds `row IN (tuples)` as one hash lookup, after a list for each field by which scans prune. Returns `None`
+    /// unless `tuples` are many non-null constants, of types whose equality is that of their bytes.
+    pub fn test_constant_tuples(&self, row: &[Typed], tuples: &[Vec<Typed>]) -> Option<Typed> {
+        if tuples.len() < MIN_HASHED_TUPLE_COUNT || tuples.iter().any(|tuple| tuple.len() != row.len()) {
+            return None;
+        }
+        let (resolver, mut conditions) = (self.resolver, Vec::new());
+        let (mut row, mut tuples) = (row.to_vec(), tuples.to_vec());
+        for (index, field) in row.iter_mut().enumerate() {
+            let common =
+                resolver.find_comparison_type(tuples.iter().map(|tuple| &tuple[index]).chain([&*field])).ok()?;
+            if !(common.is_string()
+                || common.is_integer()
+                || matches!(common, DataType::Date32 | DataType::Timestamp(..)))
+            {
+                return None;
+            }
+            for tuple in &mut tuples {
+                tuple[index] = resolver.cast(&tuple[index], &common).ok()?;
+                tuple[index].expr.as_literal().filter(|constant| !constant.is_null())?;
+            }
+            let values = tuples.iter().map(|tuple| &tuple[index]).unique_by(|value| &value.expr).cloned().collect_vec();
+            conditions.push(resolver.test_membership(field, &values, false).ok()?.expr);
+            conditions.push(field.expr.clone().is_not_null());
+            *field = resolver.cast(field, &common).ok()?;
+        }
+        let pack_fields = |fields: &Vec<Typed>| resolver.call_function("row", fields).ok();
+        let candidates: Vec<Typed> = tuples.iter().map(pack_fields).collect::<Option<_>>()?;
+        conditions.push(resolver.test_membership(&pack_fields(&row)?, &candidates, false).ok()?.expr);
+        conditions.into_iter().reduce(Expr::and).map(Typed::from_predicate)
     }
 
     fn compare_nulls_last(&self, left: &Typed, operator: Operator, right: &Typed) -> Result<Expr> {

@@ -3,12 +3,18 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
+use coldq_operators::bind_filter_operand;
 use coldq_operators::cells::is_cell_time_type;
 use coldq_scan::KeyTimes;
+use datafusion::common::JoinSide;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
+use datafusion::physical_expr::expressions::BinaryExpr;
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use itertools::Itertools;
 
 use crate::distribute::join::Join;
@@ -59,6 +65,35 @@ pub(super) fn list_match_conditions(join: &Join<'_>, side: usize) -> Vec<MatchCo
         .collect()
 }
 
+/// Lists the conjuncts of the join's filter that bound a time of `side` by a value of the other input, such as
+/// `date > (SELECT ..)`. A strict comparison gives an inclusive bound, since the join still applies its filter.
+pub(super) fn list_one_sided_conditions(join: &Join<'_>, side: usize) -> Vec<MatchCondition> {
+    let hash_filter = join.node.downcast_ref::<HashJoinExec>().and_then(HashJoinExec::filter);
+    let Some(filter) = hash_filter.or_else(|| join.node.downcast_ref::<NestedLoopJoinExec>()?.filter()) else {
+        return Vec::new();
+    };
+    let (schema, own_side) = (join.node.children()[side].schema(), [JoinSide::Left, JoinSide::Right][side]);
+    let parse_conjunct = |conjunct: &Expression| {
+        let binary = conjunct.downcast_ref::<BinaryExpr>().filter(|_| !is_volatile(conjunct))?;
+        let operands = match binary.op() {
+            Comparison::Lt | Comparison::LtEq => [binary.left(), binary.right()],
+            Comparison::Gt | Comparison::GtEq => [binary.right(), binary.left()],
+            _ => return None,
+        };
+        let [lower_type, upper_type] = operands.map(|operand| operand.data_type(filter.schema()).ok());
+        let [lower, upper] = operands.map(|operand| bind_filter_operand(operand, filter));
+        let ((lower_side, lower), (upper_side, upper)) = (lower?, upper?);
+        if lower_side == upper_side || lower_type.filter(is_cell_time_type)? != upper_type? {
+            return None;
+        }
+        let has_lower_bound = upper_side == own_side;
+        let (time, shift) = split_shift(if has_lower_bound { &upper } else { &lower }, &schema);
+        let range = if has_lower_bound { [Some((lower, -shift)), None] } else { [None, Some((upper, -shift))] };
+        Some(MatchCondition { key: None, time: Some(time), source: KeyTimes { key: None, ranges: vec![range] } })
+    };
+    split_conjunction(filter.expression()).into_iter().filter_map(parse_conjunct).collect()
+}
+
 /// Drops the splits of each input of a join whose times, by the statistics of the other input, have no match.
 pub(crate) fn restrict_join_times(plan: Plan) -> Result<Plan> {
     let rewrite_node = |node: Plan| match JoinColumns::detect(&node) {
@@ -73,7 +108,8 @@ fn restrict_input_times(node: &Plan) -> Result<Plan> {
     for side in
         [LEFT, RIGHT].into_iter().filter(|&side| join.columns.drops_unmatched_rows(side) && !join.matches_nulls())
     {
-        for condition in list_match_conditions(&join, side).into_iter().filter(|condition| condition.key.is_none()) {
+        let conditions = [list_match_conditions(&join, side), list_one_sided_conditions(&join, side)].concat();
+        for condition in conditions.into_iter().filter(|condition| condition.key.is_none()) {
             let [first_bounds, last_bounds] = condition.source.ranges[0].each_ref().map(|bound| match bound {
                 Some((time, shift)) => {
                     find_time_bounds(time, &children[1 - side]).map(|bounds| shift_bounds(bounds, *shift))

@@ -17,8 +17,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use itertools::Itertools;
 
-use self::conditions::list_match_conditions;
 pub(crate) use self::conditions::{MatchCondition, restrict_join_times};
+use self::conditions::{list_match_conditions, list_one_sided_conditions};
 pub(crate) use self::layout::{TimeLayout, count_distinct_bounds, is_sorted_by};
 use self::layout::{describe_times, is_filter_key_type};
 use crate::columns::get_column_index;
@@ -38,10 +38,14 @@ const MIN_SCAN_STAGE_COUNT: f64 = 40.0;
 const MIN_KEY_FILTER_STAGE_COUNT: f64 = 160.0;
 /// The same for a scan whose rows are grouped, sorted or joined before they reach the join.
 const MIN_OPERATOR_INPUT_STAGE_COUNT: f64 = 5.0;
+/// The same if the small input has one row, as a scalar subquery has.
+const MIN_SCALAR_FILTER_STAGE_COUNT: f64 = 2.0;
 /// The work of the small input's largest scan, as a fraction of the filtered scan's, if pruning is unlikely.
 const MAX_SOURCE_WORK_FRACTION: f64 = 0.3;
 /// A filter is planned if, by a low estimate, it passes at most this fraction of the scan.
 pub(crate) const MAX_SELECTIVITY: f64 = 0.25;
+/// The same if the small input has one row, which may select one of two days.
+const MAX_SCALAR_SELECTIVITY: f64 = 0.75;
 /// One task summarizes this many rows in 0.1 s. An input with certainly more is not worth committing for a filter.
 const MAX_SOURCE_ROW_COUNT: f64 = 1e6;
 
@@ -67,7 +71,12 @@ impl Distributor {
             .into_iter()
             .filter(|&side| join.columns.drops_unmatched_rows(side) && !join.matches_nulls() && !is_filtered)
         {
-            for condition in list_match_conditions(&join, side) {
+            let mut conditions = list_match_conditions(&join, side);
+            // The union of many half-infinite ranges covers nearly all times.
+            if self.estimator.estimate_row_count(&children[1 - side])? <= 1.0 {
+                conditions.extend(list_one_sided_conditions(&join, side));
+            }
+            for condition in conditions {
                 let filtered = self.mark_scans(&children[side], &children[1 - side], &condition, f64::INFINITY)?;
                 candidates.extend(filtered.map(|filtered| (side, condition, filtered)));
             }
@@ -111,6 +120,7 @@ impl Distributor {
         if counts[0][0] > MAX_SOURCE_ROW_COUNT {
             return Ok(None);
         }
+        let is_scalar = self.estimator.estimate_row_range(source)?[1] <= 1.0;
         let source_seconds = summarize_scans(source)?.largest_scan_seconds;
         self.join_filter_count += 1;
         let (filter_id, mut saved_seconds, mut max_key_count, mut time_layout) = (self.join_filter_count, 0.0, 0, None);
@@ -118,6 +128,7 @@ impl Distributor {
         let plan = rewrite_source_scans(input, values, &mut |scan, KeyAndTime { key, time, is_below_operator }| {
             let (schema, seconds) = (scan.schema(), estimate_scan_seconds(scan));
             let min_stage_count = match (is_below_operator, &time) {
+                _ if is_scalar => MIN_SCALAR_FILTER_STAGE_COUNT,
                 (true, _) => MIN_OPERATOR_INPUT_STAGE_COUNT,
                 (false, Some(_)) => MIN_SCAN_STAGE_COUNT,
                 (false, None) => MIN_KEY_FILTER_STAGE_COUNT,
@@ -143,7 +154,8 @@ impl Distributor {
                 key_selectivity.min(layout.map_or(1.0, |layout| range_count * layout.point_selectivity))
             });
             let is_wait_long = source_seconds > MAX_SOURCE_WORK_FRACTION * seconds;
-            if selectivity > MAX_SELECTIVITY || (is_wait_long && expected_selectivity > MAX_SELECTIVITY) {
+            let max_selectivity = if is_scalar { MAX_SCALAR_SELECTIVITY } else { MAX_SELECTIVITY };
+            if selectivity > max_selectivity || (is_wait_long && expected_selectivity > max_selectivity) {
                 return Ok(None);
             }
             saved_seconds += seconds * (1.0 - selectivity);
