@@ -53,6 +53,7 @@ PLAN_FEATURES = {
     "aggregate in cells": r"AggregateExec: mode=Single.*\n(?:.*Projection.*\n)*.*TableScanExec.*cell_count",
     "bounded window in cells": r"SplitBoundaryRowsExec",
     "running window in cells": r"AppendTaskIndexExec",
+    "window states across cells": r"MergeStatesExec",
     "bracketed quantiles": r"collapse_run",
     "range partitioning": r"AssignRangesExec",
     "hash partitioning": r"by hash of",

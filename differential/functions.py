@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from differential.expressions import ExpressionGenerator
 from differential.relations import NUMBER_KINDS, Relation, Value, join_sql
+from differential.running_windows import draw_running_call
 
 FINITE_KINDS = ("integer", "decimal")
 FRACTIONS = (0, 0.001, 0.1, 0.25, 0.5, 0.9, 0.99, 1)
@@ -126,6 +127,8 @@ def _draw_positional_call(generator: ExpressionGenerator, scope: Relation, windo
         Value(f"{random.choice(('lag', 'lead'))}({value.sql}{offset}{nulls}) OVER ({window})", value.kind): 5,
         Value(f"{edge_call}{nulls}) OVER ({window}{edge_frame})", value.kind): 2,
         Value(f"{aggregate.sql} OVER ({window}{frame}{exclusion})", aggregate.kind): 5,
+        Value(f"{aggregate.sql} OVER ({window} ROWS UNBOUNDED PRECEDING)", aggregate.kind): 2,
+        draw_running_call(generator, scope, window): 4,
     }
     return random.choices(list(calls), list(calls.values()))[0]
 

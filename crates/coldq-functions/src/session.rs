@@ -22,6 +22,7 @@ pub fn create_task_context(config: SessionConfig, runtime: Arc<RuntimeEnv>, time
         list_aggregates().map(|function| (function.name().to_owned(), Arc::clone(function))).collect(),
         [
             all_default_window_functions(),
+            crate::RunningFunction::ALL.map(|(_, function)| function.create_function().into()).to_vec(),
             vec![
                 crate::create_variable_lead().into(),
                 crate::create_variable_nth_value().into(),

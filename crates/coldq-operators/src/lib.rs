@@ -63,8 +63,11 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<recursive_union::RecursiveUnion>::INSTANCE,
     OperatorCodec::<window::AppendTaskIndex>::INSTANCE,
     OperatorCodec::<window::KeepTopRows>::INSTANCE,
+    OperatorCodec::<window::MergeStates>::INSTANCE,
     OperatorCodec::<window::ReadBoundaryRows>::INSTANCE,
+    OperatorCodec::<window::ResumeWindows>::INSTANCE,
     OperatorCodec::<window::SplitBoundaryRows>::INSTANCE,
+    OperatorCodec::<window::SummarizeParts>::INSTANCE,
 ];
 
 /// Returns the bytes of the rows of `batch`. Buffers that many batches share, such as a Parquet dictionary page or an

@@ -1,9 +1,11 @@
 //! `greatest` and `least`, which ignore NULL arguments, the integer keys of `arg_min` and `arg_max`, and the hint that a
 //! join needs only the nearest pairs, which is true for every row.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, PrimitiveArray};
+use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::compute::{cast, is_null, or_kleene};
 use datafusion::arrow::datatypes::{
@@ -58,7 +60,47 @@ fn select_extremes(arguments: &Arguments, operator: Operator) -> Result<ArrayRef
             _ => {}
         }
     }
-    select_by_keys(arguments, operator, get_keys)
+    match arguments.return_type {
+        DataType::Int32 => fold_primitives::<Int32Type, _>(arguments, operator, |value| value),
+        DataType::Int64 => fold_primitives::<Int64Type, _>(arguments, operator, |value| value),
+        DataType::Decimal128(..=18, _) => {
+            fold_primitives::<Decimal128Type, _>(arguments, operator, |value| value as i64)
+        }
+        DataType::Decimal128(..) => fold_primitives::<Decimal128Type, _>(arguments, operator, |value| value),
+        DataType::Float64 => fold_primitives::<Float64Type, _>(arguments, operator, |value| value),
+        _ => select_by_keys(arguments, operator, get_keys),
+    }
+}
+
+/// Selects from any number of arguments, which may have NULLs. `narrow_value` must lose nothing of a valid value.
+fn fold_primitives<T: ArrowPrimitiveType, N: Copy + PartialOrd + Into<T::Native>>(
+    arguments: &Arguments,
+    operator: Operator,
+    narrow_value: impl Fn(T::Native) -> N,
+) -> Result<ArrayRef> {
+    let is_above = |left: N, right: N| (left > right) | left.partial_cmp(&left).is_none();
+    let (data_type, values, mut nulls) = arguments.get_primitive::<T>(0)?.into_parts();
+    let mut extremes: Vec<N> = values.iter().map(|&value| narrow_value(value)).collect();
+    for index in 1..arguments.get_count() {
+        let (_, values, value_nulls) = arguments.get_primitive::<T>(index)?.into_parts();
+        let all_rows = value_nulls.is_none().then_some((0, values.len()));
+        if let Some(nulls) = &nulls {
+            (!nulls.inner()).set_indices().for_each(|row| extremes[row] = narrow_value(values[row]));
+        }
+        for (start, end) in value_nulls.iter().flat_map(NullBuffer::valid_slices).chain(all_rows) {
+            let pairs =
+                extremes[start..end].iter_mut().zip(values[start..end].iter().map(|&value| narrow_value(value)));
+            match operator {
+                Operator::Gt => {
+                    pairs.for_each(|(best, value)| *best = select_unpredictable(is_above(value, *best), value, *best))
+                }
+                _ => pairs.for_each(|(best, value)| *best = select_unpredictable(is_above(*best, value), value, *best)),
+            }
+        }
+        nulls = nulls.zip(value_nulls).map(|(left, right)| NullBuffer::new(left.inner() | right.inner()));
+    }
+    let values: Vec<T::Native> = extremes.into_iter().map(Into::into).collect();
+    Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(data_type)))
 }
 
 /// Like `select_extremes`, but `-0.0` is less than `0.0`, as in the aggregates `min` and `max`.

@@ -54,12 +54,98 @@ impl RankSet {
     }
 }
 
+/// The rows of a frame, in the order of their values.
+trait RowSet {
+    fn insert_row(&mut self, row: usize);
+
+    fn remove_row(&mut self, row: usize);
+
+    fn count_rows(&self) -> usize;
+
+    /// Returns the row that has `ordinal` rows before it.
+    fn select_row(&self, ordinal: usize) -> u32;
+}
+
+/// Sorts all rows once, and then takes logarithmic time.
+struct RankedRows {
+    sorted_rows: UInt32Array,
+    ranks: Vec<u32>,
+    members: RankSet,
+}
+
+impl RowSet for RankedRows {
+    fn insert_row(&mut self, row: usize) {
+        self.members.toggle_member(self.ranks[row]);
+    }
+
+    fn remove_row(&mut self, row: usize) {
+        self.members.toggle_member(self.ranks[row]);
+    }
+
+    fn count_rows(&self) -> usize {
+        self.members.member_count
+    }
+
+    fn select_row(&self, ordinal: usize) -> u32 {
+        self.sorted_rows.value(self.members.select_member(ordinal))
+    }
+}
+
+/// Takes linear time, which for a short frame is less.
+struct SortedRows<'a> {
+    keys: &'a [i64],
+    members: Vec<u32>,
+}
+
+impl RowSet for SortedRows<'_> {
+    fn insert_row(&mut self, row: usize) {
+        let index = self.members.partition_point(|&member| self.keys[member as usize] <= self.keys[row]);
+        self.members.insert(index, row as u32);
+    }
+
+    /// Removes any row with an identical value.
+    fn remove_row(&mut self, row: usize) {
+        self.members.remove(self.members.partition_point(|&member| self.keys[member as usize] <= self.keys[row]) - 1);
+    }
+
+    fn count_rows(&self) -> usize {
+        self.members.len()
+    }
+
+    fn select_row(&self, ordinal: usize) -> u32 {
+        self.members[ordinal]
+    }
+}
+
+/// The rows of `rows` that are not in `excluded_rows`, and `restored_row`, which is in both.
+#[derive(Debug, Clone, Default)]
+pub struct QuantileFrame {
+    pub rows: Range<usize>,
+    /// Lies within `rows`.
+    pub excluded_rows: Range<usize>,
+    pub restored_row: Option<usize>,
+}
+
+impl From<Range<usize>> for QuantileFrame {
+    fn from(rows: Range<usize>) -> Self {
+        Self { excluded_rows: rows.end..rows.end, rows, restored_row: None }
+    }
+}
+
+impl QuantileFrame {
+    fn list_runs(&self) -> [Range<usize>; 2] {
+        [self.rows.start..self.excluded_rows.start, self.excluded_rows.end..self.rows.end]
+    }
+}
+
 /// Evaluates a `collect` call with `arguments` for each of `frames`, whose bounds must not decrease. Only the rows that
 /// pass `is_valid` count. Returns `None` unless the call is a quantile of all values of a type that is not nested.
+/// `keys`, which should be given if the frames are short, ascend with the values and are equal only for identical ones.
 pub fn compute_sliding_quantiles(
     arguments: &[ArrayRef],
     is_valid: impl Fn(usize) -> bool,
-    frames: impl Iterator<Item = Range<usize>>,
+    frames: impl Iterator<Item = QuantileFrame>,
+    keys: Option<&[i64]>,
 ) -> Result<Option<ArrayRef>> {
     let [values, _, is_distinct, kernel_name, fractions, result] = arguments else { return Ok(None) };
     let kernel_name = kernel_name.as_string_view().value(0);
@@ -72,28 +158,37 @@ pub fn compute_sliding_quantiles(
         data_type => (fractions.slice(0, 1), data_type),
     };
     let (fractions, is_discrete) = (fractions.as_primitive::<Float64Type>().values(), kernel_name.ends_with("disc"));
-    let sorted_rows = sort_to_indices(values, None, None)?;
-    let (mut ranks, mut frame_ranks) = (vec![0; values.len()], RankSet::new(values.len()));
-    (0..).zip(sorted_rows.values()).for_each(|(rank, &row)| ranks[row as usize] = rank);
+    let mut members: Box<dyn RowSet> = match keys {
+        Some(keys) => Box::new(SortedRows { keys, members: Vec::new() }),
+        None => {
+            let (sorted_rows, mut ranks) = (sort_to_indices(values, None, None)?, vec![0; values.len()]);
+            (0..).zip(sorted_rows.values()).for_each(|(rank, &row)| ranks[row as usize] = rank);
+            Box::new(RankedRows { sorted_rows, ranks, members: RankSet::new(values.len()) })
+        }
+    };
 
     // Each quantile becomes that of the one or two values around it.
     let (mut rows, mut lengths, mut weights, mut has_values) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    let mut previous = 0..0;
+    let mut previous = QuantileFrame::default();
     for frame in frames {
-        for row in (previous.start..frame.start).chain(previous.end..frame.end).filter(|&row| is_valid(row)) {
-            frame_ranks.toggle_member(ranks[row]);
+        for (old, new) in previous.list_runs().into_iter().zip(frame.list_runs()) {
+            (old.start..old.end.min(new.start)).filter(|&row| is_valid(row)).for_each(|row| members.remove_row(row));
+            (new.start.max(old.end)..new.end).filter(|&row| is_valid(row)).for_each(|row| members.insert_row(row));
         }
-        let count = frame_ranks.member_count;
+        previous.restored_row.into_iter().filter(|&row| is_valid(row)).for_each(|row| members.remove_row(row));
+        frame.restored_row.into_iter().filter(|&row| is_valid(row)).for_each(|row| members.insert_row(row));
+        let count = members.count_rows();
         for &fraction in fractions {
             let position = count.saturating_sub(1) as f64 * fraction;
+            let weight = position - (position as usize) as f64;
             let ordinals = match get_discrete_rank(count, fraction) {
                 None => 0..0,
                 Some(ordinal) if is_discrete => ordinal..ordinal + 1,
-                Some(_) => position as usize..position.ceil() as usize + 1,
+                Some(_) => position as usize..position as usize + 1 + usize::from(weight > 0.0),
             };
             lengths.push(ordinals.len());
-            weights.push(position.fract());
-            rows.extend(ordinals.map(|ordinal| sorted_rows.value(frame_ranks.select_member(ordinal))));
+            weights.push(weight);
+            rows.extend(ordinals.map(|ordinal| members.select_row(ordinal)));
         }
         has_values.push(count > 0);
         previous = frame;

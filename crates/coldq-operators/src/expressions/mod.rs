@@ -44,6 +44,11 @@ pub(crate) fn specialize_expression(expression: Expression, schema: &Schema) -> 
     Ok(expression.transform_down(specialize_node)?.data)
 }
 
+/// Undoes [`specialize_expression`] for the root of `expression`.
+pub(crate) fn get_original_expression(expression: &Expression) -> &Expression {
+    expression.downcast_ref::<SpecializedExpression>().map_or(expression, |specialized| &specialized.original)
+}
+
 fn wrap_expression(original: Expression, evaluate: Evaluate) -> Expression {
     Arc::new(SpecializedExpression { original, evaluate, has_failed: AtomicBool::new(false) })
 }

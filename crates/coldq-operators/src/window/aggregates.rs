@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
-use coldq_functions::kernels::sliding_quantiles::compute_sliding_quantiles;
+use coldq_functions::kernels::sliding_quantiles::{QuantileFrame, compute_sliding_quantiles};
 use coldq_functions::{AggregateId, CoMomentState, canonicalize_nan};
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, UInt32Array,
@@ -19,7 +19,7 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::WindowExpr;
 
-use super::frames::{FrameCache, Frames};
+use super::frames::{FrameCache, Frames, find_peer_bounds};
 use super::kernels::{NO_ROW, RowSelection, build_indices, compute_prefix_sums};
 use super::partitions::Partitions;
 use crate::time_encoding::{EncodedTime, fits_in_i64};
@@ -28,6 +28,8 @@ use crate::time_encoding::{EncodedTime, fits_in_i64};
 const MAX_SUMMED_VALUE: u128 = 10_u128.pow(28);
 /// Up to this mean length, aggregating a copy of each frame is faster than one call of an accumulator for each row.
 const MAX_COPIED_FRAME_LENGTH: usize = 128;
+/// Up to this length, keeping a frame's rows in a sorted array is faster than ranking all rows.
+const MAX_SORTED_FRAME_LENGTH: usize = 2048;
 /// The copies of frames are made in blocks that stay in the cache.
 const COPIED_BLOCK_ROW_COUNT: usize = 16 * 1024;
 
@@ -81,7 +83,7 @@ fn reduce_incrementally(
     };
     let result_type = aggregate.field().data_type().clone();
     Ok(Some(match (function, &result_type) {
-        (AggregateId::Collect, _) => return compute_sliding_quantiles(arguments, is_valid, frames.iterate_ranges()),
+        (AggregateId::Collect, _) => return compute_quantiles(arguments, is_valid, frames, |_, rows| rows.into()),
         (AggregateId::Count, DataType::Int64) => Arc::new(Int64Array::from_iter_values(count_rows())),
         (AggregateId::Sum, DataType::Decimal128(..)) => {
             let Some(prefix_sums) = sum_prefixes_exactly(values, is_valid)? else { return Ok(None) };
@@ -121,8 +123,52 @@ fn reduce_incrementally(
     }))
 }
 
+fn compute_quantiles(
+    arguments: &[ArrayRef],
+    is_valid: impl Fn(usize) -> bool,
+    frames: &Frames,
+    describe_frame: impl Fn(usize, Range<usize>) -> QuantileFrame,
+) -> Result<Option<ArrayRef>> {
+    let has_short_frames = frames.iterate_ranges().all(|frame| frame.len() <= MAX_SORTED_FRAME_LENGTH);
+    let keys =
+        (has_short_frames && fits_in_i64(arguments[0].data_type())).then(|| encode_extreme_keys(&arguments[0], false));
+    let frames = frames.iterate_ranges().enumerate().map(|(row_index, rows)| describe_frame(row_index, rows));
+    compute_sliding_quantiles(arguments, is_valid, frames, keys.transpose()?.as_deref())
+}
+
+/// `window` is a call of `excluding_aggregate`. Returns `None` unless its aggregate is a quantile.
+pub(super) fn compute_excluding_quantiles(
+    window: &dyn WindowExpr,
+    partitions: &Partitions,
+    frames: &mut FrameCache<'_>,
+) -> Result<Option<ArrayRef>> {
+    let arguments = window.evaluate_args(&partitions.rows)?;
+    let [_, name, _, excludes_current_row, excludes_ties, _, filter, arguments @ ..] = &arguments[..] else {
+        return Ok(None);
+    };
+    let [excludes_current_row, excludes_ties] =
+        [excludes_current_row, excludes_ties].map(|flag| flag.as_boolean().value(0));
+    let is_collection = name.as_string_opt::<i32>().is_some_and(|name| name.value(0) == "collect");
+    let Some(bounds) = frames.get_frames(window)?.filter(|_| is_collection) else { return Ok(None) };
+    let peer_starts = match excludes_ties {
+        true => frames.get_peer_starts(window.order_by())?,
+        false => BooleanBuffer::new_set(filter.len()),
+    };
+    let excluded_bounds = [false, true].map(|is_end| find_peer_bounds(&peer_starts, is_end));
+    let describe_frame = |row_index: usize, rows: Range<usize>| {
+        let [start, end] =
+            excluded_bounds.each_ref().map(|bounds| (bounds[row_index] as usize).clamp(rows.start, rows.end));
+        let restored_row = (!excludes_current_row && rows.contains(&row_index)).then_some(row_index);
+        QuantileFrame { rows, excluded_rows: start..end, restored_row }
+    };
+    let (filter, nulls) =
+        (filter.as_boolean(), NullBuffer::union(filter.nulls(), arguments[0].logical_nulls().as_ref()));
+    let is_valid = |row_index| filter.value(row_index) && nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row_index));
+    compute_quantiles(arguments, is_valid, &bounds, describe_frame)
+}
+
 /// Returns keys of which the extreme value has the least. As in the accumulators, `-0.0` is less than `0.0`.
-fn encode_extreme_keys(values: &ArrayRef, is_max: bool) -> Result<Vec<i64>> {
+pub(super) fn encode_extreme_keys(values: &ArrayRef, is_max: bool) -> Result<Vec<i64>> {
     let mut keys = i64::encode_array(values, is_max)?;
     if values.data_type().is_floating() {
         let floats = cast(values, &DataType::Float64)?;

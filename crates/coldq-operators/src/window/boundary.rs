@@ -27,6 +27,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use super::call::{has_exclusion, parse_nth_value};
 use super::frames::get_bound_offset;
 use super::partitions::{Chunk, Division, PART_ROW_COUNT, Partitions, read_partitions};
 use super::{WindowCall, read_keyed_batches};
@@ -52,11 +53,12 @@ impl FrameExtent {
     /// Returns `None` if `window` may read a row at any distance.
     pub fn find(window: &dyn WindowExpr, input_schema: &Schema) -> Option<Self> {
         let get_extents = |first: i64, last: i64| [first.min(0).unsigned_abs(), last.max(0).unsigned_abs()];
-        match WindowCall::parse(window)? {
-            WindowCall::Shift { offset, ignores_nulls: false, .. } => {
+        match WindowCall::parse(window) {
+            Some(WindowCall::Shift { offset, ignores_nulls: false, .. }) => {
                 return Some(Self { row_counts: get_extents(offset, offset), ..Self::default() });
             }
-            WindowCall::FrameEdge { .. } | WindowCall::Aggregate { .. } => {}
+            Some(WindowCall::FrameEdge { .. } | WindowCall::Aggregate { .. }) => {}
+            None if has_exclusion(window) || parse_nth_value(window).is_some() => {}
             _ => return None,
         }
         let frame = window.get_window_frame();

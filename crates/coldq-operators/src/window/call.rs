@@ -20,9 +20,14 @@ pub fn get_window_expressions(node: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
     bounded.or_else(|| node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr))
 }
 
-fn find_function(window: &dyn Any) -> Option<&WindowUDFExpr> {
+pub(super) fn find_function(window: &dyn Any) -> Option<&WindowUDFExpr> {
     let function = window.downcast_ref::<StandardWindowExpr>()?.get_standard_func_expr().as_any();
     function.downcast_ref::<WindowUDFExpr>().filter(|function| !function.is_reversed())
+}
+
+/// True for an aggregate over a frame that `EXCLUDE` divides.
+pub(super) fn has_exclusion(window: &dyn WindowExpr) -> bool {
+    find_function(window.as_any()).is_some_and(|function| function.fun().name() == "excluding_aggregate")
 }
 
 /// For `nth_value` with a constant position, returns its value, the 0-based index and whether it ignores NULLs.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use coldq_fragment::{evaluate_expressions, evaluate_to_array};
-use datafusion::arrow::array::{Array, AsArray, BooleanBufferBuilder, make_comparator};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, make_comparator};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::compute::kernels::cmp::distinct;
@@ -64,23 +64,7 @@ impl<'a> FrameCache<'a> {
             return Ok(starts.clone());
         }
         let Partitions { rows, ranges, .. } = self.partitions;
-        let mut changes = BooleanBuffer::new_unset(rows.num_rows() - 1);
-        for column in evaluate_expressions(ordering.iter().map(|key| &key.expr), rows)? {
-            let (column, change_count) = (normalize_floats(&column), changes.len());
-            let (earlier, later) = (column.slice(0, change_count), column.slice(1, change_count));
-            changes |= &match column.data_type().is_nested() {
-                true => {
-                    let compare_rows = make_comparator(&earlier, &later, SortOptions::default())?;
-                    BooleanBuffer::collect_bool(change_count, |row_index| compare_rows(row_index, row_index).is_ne())
-                }
-                false => distinct(&earlier, &later)?.into_parts().0,
-            };
-        }
-        let mut starts = BooleanBufferBuilder::new(rows.num_rows());
-        starts.append(true);
-        starts.append_buffer(&changes);
-        ranges.iter().for_each(|range| starts.set_bit(range.start, true));
-        let starts = starts.finish();
+        let starts = find_peer_starts(&evaluate_expressions(ordering.iter().map(|key| &key.expr), rows)?, ranges)?;
         self.peers.push((ordering.to_vec(), starts.clone()));
         Ok(starts)
     }
@@ -148,6 +132,27 @@ impl<'a> FrameCache<'a> {
         }
         Ok(Some(bounds))
     }
+}
+
+/// Returns the first row of each run of rows that are in one of `partitions` and equal in `columns`. There must be a row.
+pub(super) fn find_peer_starts(columns: &[ArrayRef], partitions: &[Range<usize>]) -> Result<BooleanBuffer> {
+    let change_count = partitions[partitions.len() - 1].end - 1;
+    let mut changes = BooleanBuffer::new_unset(change_count);
+    for column in columns.iter().map(normalize_floats) {
+        let (earlier, later) = (column.slice(0, change_count), column.slice(1, change_count));
+        changes |= &match column.data_type().is_nested() {
+            true => {
+                let compare_rows = make_comparator(&earlier, &later, SortOptions::default())?;
+                BooleanBuffer::collect_bool(change_count, |row_index| compare_rows(row_index, row_index).is_ne())
+            }
+            false => distinct(&earlier, &later)?.into_parts().0,
+        };
+    }
+    let mut starts = BooleanBufferBuilder::new(change_count + 1);
+    starts.append(true);
+    starts.append_buffer(&changes);
+    partitions.iter().for_each(|range| starts.set_bit(range.start, true));
+    Ok(starts.finish())
 }
 
 /// Returns the first row of each row's peers, or if `is_end` the row after them.

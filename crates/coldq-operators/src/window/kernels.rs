@@ -1,10 +1,9 @@
 //! Evaluates one window function for all partitions of a chunk.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use coldq_fragment::evaluate_to_array;
-use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array, UInt64Array};
+use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array};
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::compute::{concat, take};
@@ -13,8 +12,9 @@ use datafusion::error::Result;
 use datafusion::physical_plan::WindowExpr;
 
 use super::WindowCall;
-use super::aggregates::compute_aggregate;
-use super::frames::{FrameCache, find_peer_bounds};
+use super::aggregates::{compute_aggregate, compute_excluding_quantiles};
+use super::call::has_exclusion;
+use super::frames::FrameCache;
 use super::partitions::Partitions;
 use super::range_overflow::widen_range_key;
 
@@ -27,6 +27,11 @@ pub(super) fn evaluate_window(
 ) -> Result<ArrayRef> {
     if let Some(call) = WindowCall::parse(window)
         && let Some(result) = run_kernel(call, window, partitions, frames)?
+    {
+        return Ok(result);
+    }
+    if has_exclusion(window)
+        && let Some(result) = compute_excluding_quantiles(window, partitions, frames)?
     {
         return Ok(result);
     }
@@ -49,17 +54,7 @@ fn run_kernel(
 ) -> Result<Option<ArrayRef>> {
     let Partitions { rows, ranges, .. } = partitions;
     Ok(Some(match call {
-        WindowCall::RowNumber => {
-            let mut numbers = Vec::with_capacity(rows.num_rows());
-            for range in ranges {
-                let first_number = 1 + if range.start == 0 { partitions.preceding_row_count as u64 } else { 0 };
-                numbers.extend(first_number..first_number + range.len() as u64);
-            }
-            Arc::new(UInt64Array::from(numbers))
-        }
-        WindowCall::Rank | WindowCall::DenseRank => {
-            compute_ranks(ranges, &frames.get_peer_starts(window.order_by())?, matches!(call, WindowCall::DenseRank))
-        }
+        WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => return Ok(None),
         WindowCall::Shift { value, offset, default, ignores_nulls } => {
             shift_values(&evaluate_to_array(value, rows)?, ranges, offset, default, ignores_nulls)?
         }
@@ -121,18 +116,6 @@ pub(super) fn compute_prefix_sums<T: Copy + Default + std::ops::AddAssign>(value
         sum
     };
     [T::default()].into_iter().chain(values.map(add_value)).collect()
-}
-
-fn compute_ranks(partitions: &[Range<usize>], peer_starts: &BooleanBuffer, is_dense: bool) -> ArrayRef {
-    let ordinals = match is_dense {
-        true => compute_prefix_sums(peer_starts.iter().map(u32::from)).split_off(1),
-        false => find_peer_bounds(peer_starts, false),
-    };
-    let mut ranks = Vec::with_capacity(ordinals.len());
-    for ordinals in partitions.iter().map(|partition| &ordinals[partition.clone()]) {
-        ranks.extend(ordinals.iter().map(|ordinal| u64::from(1 + ordinal - ordinals[0])));
-    }
-    Arc::new(UInt64Array::from(ranks))
 }
 
 /// Returns the rows `offset` rows later in their partition, if no row is skipped.

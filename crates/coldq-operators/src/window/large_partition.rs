@@ -161,10 +161,7 @@ fn has_kernel(window: &dyn WindowExpr) -> bool {
 fn compute_whole_partition(node: &Plan, rows: RecordBatch) -> Result<RecordBatch> {
     let own_rows = 0..rows.num_rows();
     let ranges = vec![own_rows.clone()];
-    compute_windows(
-        node,
-        &Partitions { rows, ranges, own_rows, is_continued: false, preceding_row_count: 0, is_closed: true },
-    )
+    compute_windows(node, &Partitions { rows, ranges, own_rows, is_continued: false, is_closed: true })
 }
 
 /// Evaluates `windows` from the last row of `partition` to the first. Returns a column for each, in the original order.

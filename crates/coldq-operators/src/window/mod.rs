@@ -15,6 +15,7 @@ mod partitions;
 mod range_overflow;
 mod reversed_frames;
 mod row_copies;
+mod running;
 mod sort;
 mod task_index;
 #[cfg(test)]
@@ -25,14 +26,15 @@ use std::sync::Arc;
 
 pub use boundary::{FrameExtent, ReadBoundaryRows, SplitBoundaryRows};
 pub use call::{WindowCall, get_window_expressions};
-use coldq_fragment::{BatchStream, Expression, Plan};
+use coldq_fragment::{BatchStream, Expression, Operator, Plan};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
+use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
-use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+pub use running::{MergeStates, ResumeWindows, RunningCall, RunningKind, SelectionKey, SummarizeParts};
 pub use task_index::AppendTaskIndex;
 pub use top_rows::KeepTopRows;
 
@@ -41,6 +43,7 @@ use self::large_partition::compute_large_partition;
 use self::partitions::{
     Chunk, Division, KeyedBatch, KeyedBatchStream, PART_ROW_COUNT, Partitions, find_partition_starts, read_partitions,
 };
+use self::running::RunningWindows;
 use self::sort::PartitionSort;
 use crate::batches::split_into_batches;
 use crate::specialize::get_specialized_node;
@@ -51,14 +54,11 @@ pub(crate) fn is_supported(node: &Plan) -> bool {
     get_window_expressions(node).is_some() && node.downcast_ref::<BoundedWindowAggExec>().is_none_or(is_sorted)
 }
 
-/// Short `ROWS` frames, offsets and row numbers need no whole partition, so a frequent key's rows are processed in the cache too.
+/// Short `ROWS` frames and offsets need no whole partition, so a frequent key's rows are processed in the cache too.
 fn find_division(node: &Plan) -> Option<Division> {
     let input_schema = node.children()[0].schema();
-    let find_extent = |window: &Arc<dyn WindowExpr>| match WindowCall::parse(window.as_ref())? {
-        WindowCall::RowNumber => Some(FrameExtent::default()),
-        _ => FrameExtent::find(window.as_ref(), &input_schema),
-    };
-    let mut extents = get_window_expressions(node)?.iter().map(find_extent);
+    let mut extents =
+        get_window_expressions(node)?.iter().map(|window| FrameExtent::find(window.as_ref(), &input_schema));
     let overlap = extents
         .try_fold(FrameExtent::default(), |all, extent| Some(all.merge_extents(extent?)))?
         .get_short_row_counts()?;
@@ -66,11 +66,12 @@ fn find_division(node: &Plan) -> Option<Division> {
 }
 
 pub(crate) fn run_window(node: Plan, context: Arc<TaskContext>) -> BatchStream {
+    split_keyed_batches(compute_window_batches(&node, Arc::clone(&context)), &context)
+}
+
+fn split_keyed_batches(batches: KeyedBatchStream, context: &TaskContext) -> BatchStream {
     let batch_size = context.session_config().batch_size();
-    compute_window_batches(node, context)
-        .map_ok(move |batch| split_into_batches(batch.rows, batch_size))
-        .try_flatten()
-        .boxed()
+    batches.map_ok(move |batch| split_into_batches(batch.rows, batch_size)).try_flatten().boxed()
 }
 
 fn get_partition_keys(node: &Plan) -> Option<&[Expression]> {
@@ -84,14 +85,24 @@ fn read_keyed_batches(plan: &Plan, keys: &[Expression], context: Arc<TaskContext
             return sort.sort_rows(Arc::clone(node), keys.to_vec(), context).try_flatten_stream().boxed();
         }
         if get_partition_keys(node) == Some(keys) {
-            return compute_window_batches(Arc::clone(node), context);
+            return compute_window_batches(node, context);
         }
+    }
+    if let Some(operator) = ResumeWindows::find_in(plan)
+        && get_specialized_node(plan.children()[0]).and_then(get_partition_keys) == Some(keys)
+    {
+        return operator.compute_batches(&Vec::from_iter(plan.children().into_iter().cloned()), context);
     }
     let plan = Arc::clone(plan);
     find_partition_starts(stream::once(async move { plan.execute(0, context) }).try_flatten().boxed(), keys.to_vec())
 }
 
-fn compute_window_batches(node: Plan, context: Arc<TaskContext>) -> KeyedBatchStream {
+fn compute_window_batches(node: &Plan, context: Arc<TaskContext>) -> KeyedBatchStream {
+    RunningWindows::new(node).compute_batches(|_| Ok(Vec::new()), context)
+}
+
+/// Returns the output of a window node that has no running function.
+fn compute_framed_batches(node: Plan, context: Arc<TaskContext>) -> KeyedBatchStream {
     let (input, keys) =
         (node.children()[0], get_partition_keys(&node).expect("is_supported checked the type").to_vec());
     let batches = read_keyed_batches(input, &keys, Arc::clone(&context));

@@ -42,8 +42,6 @@ pub(super) struct Partitions {
     pub own_rows: Range<usize>,
     /// True if the first partition began in an earlier chunk.
     pub is_continued: bool,
-    /// The rows of the first partition before `rows`.
-    pub preceding_row_count: usize,
     /// True if the last partition is known to end here.
     pub is_closed: bool,
 }
@@ -59,7 +57,18 @@ pub(super) struct KeyedBatch {
 
 pub(super) type KeyedBatchStream = BoxStream<'static, Result<KeyedBatch>>;
 
+/// Cuts `row_count` rows at `starts`. No range is empty.
+fn list_ranges(starts: &[usize], row_count: usize) -> Vec<Range<usize>> {
+    let offsets = [0].into_iter().chain(starts.iter().copied()).chain([row_count]);
+    offsets.dedup().tuple_windows().map(|(start, end)| start..end).collect()
+}
+
 impl KeyedBatch {
+    /// Returns the rows of each partition.
+    pub fn list_partitions(&self) -> Vec<Range<usize>> {
+        list_ranges(&self.starts, self.rows.num_rows())
+    }
+
     /// Removes and returns the rows from `start` on, at which a partition begins.
     fn split_off(&mut self, start: usize) -> Self {
         let mut starts = self.starts.split_off(self.starts.partition_point(|&other| other < start));
@@ -115,8 +124,6 @@ struct PartitionReader {
     repeated_row_count: usize,
     /// True if the previous chunk has rows of the open partition.
     is_continued: bool,
-    /// The rows of the open partition before the open ones.
-    preceding_row_count: usize,
 }
 
 impl PartitionReader {
@@ -124,13 +131,11 @@ impl PartitionReader {
     fn close_partitions(&mut self, starts: &[usize]) -> Result<Partitions> {
         let rows = concat_batches(&self.schema, &std::mem::take(&mut self.open_batches))?;
         (self.open_row_count, self.open_byte_count) = (0, 0);
-        let offsets = [0].into_iter().chain(starts.iter().copied()).chain([rows.num_rows()]);
         Ok(Partitions {
             own_rows: std::mem::take(&mut self.repeated_row_count)..rows.num_rows(),
+            ranges: list_ranges(starts, rows.num_rows()),
             rows,
-            ranges: offsets.dedup().tuple_windows().map(|(start, end)| start..end).collect(),
             is_continued: std::mem::take(&mut self.is_continued),
-            preceding_row_count: std::mem::take(&mut self.preceding_row_count),
             is_closed: true,
         })
     }
@@ -144,7 +149,6 @@ impl PartitionReader {
         let kept_rows = copy_batch_suffix(&part.rows, part.rows.num_rows() - self.open_row_count)?;
         self.open_batches.extend((self.open_row_count > 0).then_some(kept_rows));
         self.is_continued = true;
-        self.preceding_row_count = part.preceding_row_count + part.rows.num_rows() - self.open_row_count;
         Ok(part)
     }
 
@@ -184,7 +188,7 @@ impl PartitionReader {
             };
             self.unread_batch = end.copied().map(|end| batch.split_off(end));
             if batch.starts.first() == Some(&0) {
-                (self.is_continued, self.preceding_row_count) = (false, 0);
+                self.is_continued = false;
             }
             self.open_row_count += batch.rows.num_rows();
             self.open_batches.extend((batch.rows.num_rows() > 0).then(|| batch.rows.clone()));
@@ -226,7 +230,6 @@ pub(super) fn read_partitions(
         open_row_count: 0,
         repeated_row_count: 0,
         is_continued: false,
-        preceding_row_count: 0,
     };
     stream::try_unfold(reader, async |mut reader| Ok(reader.read_chunk().await?.map(|chunk| (chunk, reader)))).boxed()
 }

@@ -20,6 +20,7 @@ const PARAMETER_NAMES: &[(&str, &[&str])] = &[
     ("arg_max", &["arg", "val"]),
     ("arg_min", &["arg", "val"]),
     ("date_trunc", &["part", "timestamp"]),
+    ("ewm_mean", &["value", "halflife"]),
     ("lag", &["col", "offset", "default"]),
     ("lead", &["col", "offset", "default"]),
     ("quantile_cont", &["x", "quantile"]),

@@ -34,6 +34,7 @@ mod random;
 mod recursion;
 mod row_comparison;
 mod row_order;
+mod running_window;
 mod sampling;
 mod scope;
 mod select;

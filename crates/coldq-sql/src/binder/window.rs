@@ -19,6 +19,7 @@ use itertools::Itertools;
 
 use super::calendar_frame::{has_calendar_offset, wrap_calendar_call};
 use super::function_call::BoundCall;
+use super::running_window::find_running_parameters;
 use super::scope::Scope;
 use super::window_exclusion::{list_exclusion_arguments, merge_plain_frames};
 use super::window_frame::find_infinite_time_frame;
@@ -34,7 +35,7 @@ fn find_window_function(name: &str) -> Option<Arc<WindowUDF>> {
 }
 
 pub(super) fn is_window_function(name: &str) -> bool {
-    find_window_function(name).is_some()
+    find_window_function(name).is_some() || find_running_parameters(name).is_some()
 }
 
 /// Returns `row_number() OVER (PARTITION BY partition_by ORDER BY order_by)`, whose type is `UInt64`.
@@ -72,7 +73,7 @@ fn create_row_order_placeholder() -> SortExpr {
 }
 
 impl WindowDefinition {
-    fn create_call(
+    pub(super) fn create_call(
         &self,
         fun: WindowFunctionDefinition,
         args: Vec<Expr>,
@@ -113,12 +114,21 @@ impl Scope<'_, '_> {
             ("rank_dense", _) => "dense_rank".to_owned(),
             _ => call.name,
         };
-        if call.ignores_nulls && !(call.name.ends_with("_value") || matches!(call.name.as_str(), "lag" | "lead")) {
+        let is_running = find_running_parameters(&call.name).is_some();
+        if call.ignores_nulls
+            && !(is_running || call.name.ends_with("_value") || matches!(call.name.as_str(), "lag" | "lead"))
+        {
             return plan_err!("window function `{}` takes no IGNORE NULLS", call.name);
         }
         let mut window = self.resolve_window(window, 0)?;
         let exclusion = window.partition_by.last().and_then(Exclusion::from_marker);
         window.partition_by.pop_if(|_| exclusion.is_some());
+        if is_running {
+            return match exclusion {
+                Some(_) => not_impl_err!("EXCLUDE with {}", call.name),
+                None => self.bind_running_call(&call, &window),
+            };
+        }
         if let ("fill", [value], [key], false) =
             (&*call.name, &call.arguments[..], &window.order_by[..], has_aggregate_clause)
         {
@@ -343,7 +353,7 @@ impl Scope<'_, '_> {
         resolver.coalesce(&[value.clone(), interpolated, resolver.keep_if(key.expr.is_not_null(), earlier)?])
     }
 
-    fn register_window(
+    pub(super) fn register_window(
         &mut self,
         window: Expr,
         definition: &WindowDefinition,
@@ -394,7 +404,11 @@ impl Scope<'_, '_> {
         Ok(merged)
     }
 
-    fn bind_window_definition(&mut self, window: &ast::WindowSpec, function_name: &str) -> Result<WindowDefinition> {
+    pub(super) fn bind_window_definition(
+        &mut self,
+        window: &ast::WindowSpec,
+        function_name: &str,
+    ) -> Result<WindowDefinition> {
         let resolver = self.resolver;
         let partition_by = self.bind_all(&window.partition_by)?;
         let partition_by = partition_by.iter().filter(|key| key.expr.as_literal().is_none());

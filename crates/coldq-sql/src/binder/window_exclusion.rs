@@ -31,7 +31,7 @@ pub(super) fn list_exclusion_arguments(
         lit(call.is_distinct),
         lit(exclusion != Exclusion::Ties),
         lit(exclusion != Exclusion::CurrentRow),
-        peer_key.expr.clone(),
+        if exclusion == Exclusion::CurrentRow { lit(true) } else { peer_key.expr.clone() },
         call.filter.clone().unwrap_or(lit(true)),
     ];
     Ok([&leading_arguments[..], &call.arguments].concat())

@@ -3,8 +3,8 @@
 //! | Frame | Method |
 //! |---|---|
 //! | Bounded: `lag`, `lead`, `ROWS` and `RANGE` offsets | rows near a cell's edge are computed again in a second stage |
-//! | Running: ranks, `sum`, `count`, `min`, `max`, `first_value`, `last_value` | the cell's result is combined with the other cells' |
-//! | The whole partition: the same, except ranks | the cells' totals are merged |
+//! | From the start: ranks, and any function with a small state | the cell starts from the merged states of the earlier cells |
+//! | To the end: `sum`, `count`, `min`, `max`, `first_value`, `last_value` | the cell's result is combined with the other cells' |
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 
 use super::estimate_seconds_per_row;
-use super::summary::{Summary, combine_with_summaries};
+use super::summary::{Summary, attach_summaries, combine_with_summaries};
 use crate::columns::create_column;
 use crate::distribute::Distributor;
 use crate::distribute::cells::{CellScan, PieceRows};
@@ -174,12 +174,16 @@ impl Distributor {
         let summaries = self.summarize_cells(windows, &input)?;
         let input_column_count = input.rows.plan.schema().fields().len();
         let mut cells = windows.append_local_windows(input.rows)?;
-        let finish_rows = |rows: Fragment, extra_columns: &[Expression]| {
-            let plan = combine_with_summaries(windows, Arc::clone(&rows.plan), summaries.as_ref(), extra_columns)?;
+        if let Some(summaries) = &summaries {
+            let plan = attach_summaries(windows, Arc::clone(&cells.plan), summaries)?;
+            cells = cells.extend_in_place(plan, 1.0, 0.0);
+        }
+        let finish_rows = |rows: Fragment, extra_count: usize| {
+            let plan = combine_with_summaries(windows, Arc::clone(&rows.plan), extra_count)?;
             Result::<_>::Ok(rows.extend_in_place(plan, 1.0, 0.0))
         };
         let Some(extent) = windows.merge_extents() else {
-            return Ok(finish_rows(cells, &[])?.into());
+            return Ok(finish_rows(cells, 0)?.into());
         };
 
         let splitter = SplitBoundaryRows::new(windows.keys.to_vec(), Arc::clone(&windows.ordering[0].expr), extent);
@@ -188,8 +192,8 @@ impl Distributor {
         let frame_row_count = extent.row_counts.iter().sum::<u64>() as f64
             + if extent.distances == [0, 0] { 0.0 } else { RANGE_FRAME_ROW_COUNT };
         let side_row_count = (2.0 * frame_row_count * input.part_count).min(cells.row_count);
-        let marker_columns = list_columns(&side_plan.schema()).split_off(cells.plan.schema().fields().len());
-        let side = finish_rows(self.stages.create_side_output(&mut cells, side_plan, side_row_count), &marker_columns)?;
+        let marker_count = side_plan.schema().fields().len() - cells.plan.schema().fields().len();
+        let side = finish_rows(self.stages.create_side_output(&mut cells, side_plan, side_row_count), marker_count)?;
 
         let seconds_per_row = estimate_seconds_per_row(windows.functions.len());
         let task_count = self.cost_model.choose_consumer_count(side.byte_count, side.row_count * seconds_per_row);
@@ -200,7 +204,7 @@ impl Distributor {
             KEEP_ROWS,
         )?;
         let plan = recompute_deferred_rows(windows, Arc::clone(&side.plan), input_column_count)?;
-        Ok(Relation { fragments: vec![finish_rows(cells, &[])?, side.extend_in_place(plan, 0.5, seconds_per_row)] })
+        Ok(Relation { fragments: vec![finish_rows(cells, 0)?, side.extend_in_place(plan, 0.5, seconds_per_row)] })
     }
 }
 

@@ -3,6 +3,7 @@
 mod across_cells;
 mod overlap;
 mod summary;
+mod superseded_rows;
 mod top_rows;
 mod totals;
 

@@ -1,40 +1,40 @@
 //! Running and whole-partition functions across cells.
 //!
 //! A first pass summarizes each cell's part of each partition. A small stage merges, for each part, the parts before it,
-//! after it or all, and sends the result back to the cell, which combines it with its own values in a second pass.
+//! after it or all, and sends the result back to the cell, whose second pass starts from it or combines it with its own values.
 
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator as _, Plan};
 use coldq_functions::AggregateId;
-use coldq_operators::window::{AppendTaskIndex, WindowCall};
+use coldq_operators::window::{AppendTaskIndex, MergeStates, ResumeWindows, RunningCall, SummarizeParts, WindowCall};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::functions_aggregate::count::count_udaf;
-use datafusion::functions_window::lead_lag::lead_udwf;
 use datafusion::functions_window::nth_value::{first_value_udwf, last_value_udwf};
 use datafusion::functions_window::rank::dense_rank_udwf;
 use datafusion::logical_expr::WindowFrameBound::{self, Following, Preceding};
 use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameUnits, WindowFunctionDefinition};
-use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, is_not_null, is_null, lit};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Literal, is_not_null, is_null, lit};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
+use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::WindowExpr;
-use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::create_window_expr;
 use itertools::{Itertools, izip};
 
 use super::across_cells::{CellInput, CellWindows, Method, append_windows};
 use super::name_columns;
+use super::superseded_rows::find_deciding_rows;
 use super::totals::{AggregateCall, group_rows, join_groups};
 use crate::columns::create_column;
 use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW};
 use crate::distribute::Distributor;
 use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::sort::add_sort;
 use crate::row_pipeline::{list_columns, project_columns, substitute_all};
 
 /// How the results of two consecutive parts of a partition give the result of both.
@@ -50,6 +50,8 @@ enum Merge {
         is_last: bool,
         ignores_nulls: bool,
     },
+    /// The results do not suffice, so [`MergeStates`] merges the states.
+    States,
 }
 
 /// The parts of its partition that a row's result depends on.
@@ -62,6 +64,7 @@ enum Span {
 }
 
 /// A function of all rows of a part.
+#[derive(Clone)]
 struct PartFunction {
     definition: WindowFunctionDefinition,
     arguments: Vec<Expression>,
@@ -72,6 +75,8 @@ pub(super) struct Summary {
     span: Span,
     function: PartFunction,
     merge: Merge,
+    /// True if the function starts from the merged value, so that its results are final.
+    is_seed: bool,
 }
 
 /// Returns `None` unless `frame` has an unbounded side, and covers whole parts other than the current row's.
@@ -94,6 +99,19 @@ fn get_edge_function(is_last: bool) -> WindowFunctionDefinition {
 
 impl Summary {
     pub fn find(window: &dyn WindowExpr) -> Option<Self> {
+        Self::find_by_results(window).or_else(|| {
+            let call = RunningCall::parse(window).filter(|call| !call.conditions.iter().any(is_volatile))?;
+            let filter = match WindowCall::parse(window) {
+                Some(WindowCall::Aggregate { filter, .. }) => filter.cloned(),
+                _ => None,
+            };
+            let function = PartFunction { definition: call.definition, arguments: window.expressions(), filter };
+            Some(Self { span: Span::Earlier, function, merge: Merge::States, is_seed: true })
+        })
+    }
+
+    /// Returns `None` unless the results of the parts give that of their union.
+    fn find_by_results(window: &dyn WindowExpr) -> Option<Self> {
         let frame = window.get_window_frame();
         let create_function = |definition, arguments| PartFunction { definition, arguments, filter: None };
         let (span, function, merge) = match WindowCall::parse(window)? {
@@ -136,7 +154,9 @@ impl Summary {
             }
             _ => return None,
         };
-        Some(Self { span, function, merge })
+        let is_seed =
+            span == Span::Earlier && RunningCall::parse(window).is_some_and(|call| call.kind.is_result_state());
+        Some(Self { span, function, merge, is_seed })
     }
 
     /// True if all rows of a partition have one result, so that a cell computes nothing itself.
@@ -158,6 +178,7 @@ impl Summary {
         };
         let Some(local) = local else { return Ok(merged) };
         let both = match self.merge {
+            Merge::States => return Ok(local),
             Merge::Count => {
                 let zero = lit(ScalarValue::new_zero(data_type)?);
                 return Ok(apply(
@@ -202,19 +223,25 @@ fn list_group_keys(windows: &CellWindows<'_>) -> Vec<Expression> {
     if windows.keys.is_empty() { vec![lit(true)] } else { windows.keys.to_vec() }
 }
 
-/// Returns `expressions` of the input's rows. A scan reads only the columns that they use.
-fn project_input(input: &CellInput, expressions: &[Expression]) -> Result<Plan> {
-    let (mut plan, mut expressions) = (Arc::clone(&input.rows.plan), expressions.to_vec());
+/// Returns `expressions` of the input's rows, or at least of those that decide `calls`. A scan reads only the columns
+/// that they use.
+fn project_input(input: &CellInput, expressions: &[Expression], calls: &[Arc<dyn WindowExpr>]) -> Result<Plan> {
+    let mut plan = Arc::clone(&input.rows.plan);
+    let mut columns = list_columns(&plan.schema());
     if let Some(source) = &input.source {
-        expressions = substitute_all(&expressions, &source.columns)?;
-        let indices = expressions.iter().flat_map(collect_columns).map(|column| column.index()).sorted().dedup();
-        plan = Arc::new(source.scan.select_output_columns(&indices.collect_vec()));
-        expressions = expressions
-            .into_iter()
-            .map(|expression| reassign_expr_columns(expression, &plan.schema()))
-            .try_collect()?;
+        let used_indices = expressions.iter().flat_map(collect_columns).map(|column| column.index()).collect_vec();
+        let indices = used_indices.iter().flat_map(|&index| collect_columns(&source.columns[index]));
+        plan = Arc::new(
+            source.scan.select_output_columns(&indices.map(|column| column.index()).sorted().dedup().collect_vec()),
+        );
+        for index in used_indices {
+            columns[index] = reassign_expr_columns(Arc::clone(&source.columns[index]), &plan.schema())?;
+        }
     }
-    Ok(Arc::new(ProjectionExec::try_new(name_columns(expressions, "input"), plan)?))
+    if let Some(operator) = find_deciding_rows(calls, &columns, &plan.schema())? {
+        plan = operator.into_plan(vec![plan])?;
+    }
+    Ok(Arc::new(ProjectionExec::try_new(name_columns(substitute_all(expressions, &columns)?, "input"), plan)?))
 }
 
 /// Returns the keys and the summaries of each part, and then its task.
@@ -222,20 +249,35 @@ fn summarize_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan>
     let (summaries, keys) =
         (list_summaries(windows).into_iter().map(|(_, summary)| summary).collect_vec(), list_group_keys(windows));
     let get_aggregate = |summary: &&Summary| match &summary.function.definition {
-        WindowFunctionDefinition::AggregateUDF(aggregate) => Some(Arc::clone(aggregate)),
-        WindowFunctionDefinition::WindowUDF(_) => None,
+        WindowFunctionDefinition::AggregateUDF(aggregate) if summary.merge != Merge::States => {
+            Some(Arc::clone(aggregate))
+        }
+        _ => None,
     };
     let aggregates: Option<Vec<_>> = summaries.iter().map(get_aggregate).collect();
     let ordering = if aggregates.is_some() { Vec::new() } else { [windows.ordering, &windows.tie_breakers].concat() };
     let inputs = (keys.iter().chain(ordering.iter().map(|key| &key.expr)))
         .chain(summaries.iter().flat_map(|summary| summary.function.arguments.iter().chain(&summary.function.filter)));
     let inputs = inputs.cloned().unique().collect_vec();
-    let rows = project_input(input, &inputs)?;
+    let mut unprojected = WindowBuilder {
+        input: Arc::clone(&input.rows.plan),
+        keys: windows.keys,
+        ordering: windows.ordering,
+        tie_breakers: &[],
+        calls: Vec::new(),
+    };
+    for summary in summaries.iter().filter(|_| aggregates.is_none()) {
+        unprojected.add_call(summary.function.clone(), summary.ignores_nulls(), WindowFrame::new(Some(true)))?;
+    }
+    let rows = project_input(input, &inputs, &unprojected.calls)?;
     let find_column = |expression: &Expression| {
         create_column(&rows.schema(), inputs.iter().position(|input| input == expression).expect("it was projected"))
     };
     let keys = keys.iter().map(find_column).collect_vec();
-    let list_arguments = |summary: &Summary| summary.function.arguments.iter().map(find_column).collect_vec();
+    // A constant argument is part of a function's definition, and must remain one.
+    let find_argument =
+        |argument: &Expression| if argument.is::<Literal>() { Arc::clone(argument) } else { find_column(argument) };
+    let list_arguments = |summary: &Summary| summary.function.arguments.iter().map(find_argument).collect_vec();
     let filters = summaries.iter().map(|summary| summary.function.filter.as_ref().map(find_column)).collect_vec();
 
     let parts: Plan = if let Some(aggregates) = aggregates {
@@ -260,14 +302,10 @@ fn summarize_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan>
             };
             window.add_call(function, summary.ignores_nulls(), WindowFrame::new(Some(true)))?;
         }
-        let next_row = PartFunction { definition: lead_udwf().into(), arguments: vec![lit(true)], filter: None };
-        window.add_call(next_row, false, WindowFrame::new(Some(true)))?;
-        let (plan, mut results) = window.build_plan()?;
-        let last_rows = FilterExec::try_new(is_null(results.pop().expect("`lead` was added last"))?, plan)?;
-        Arc::new(ProjectionExec::try_new(
-            name_columns(keys.iter().cloned().chain(results), "part"),
-            Arc::new(last_rows),
-        )?)
+        let (plan, results) = window.build_plan()?;
+        let emits_states = summaries.iter().map(|summary| summary.merge == Merge::States).collect();
+        let last_rows = SummarizeParts { emits_states }.into_plan(vec![plan])?;
+        Arc::new(ProjectionExec::try_new(name_columns(keys.iter().cloned().chain(results), "part"), last_rows)?)
     };
     AppendTaskIndex::default().into_plan(vec![parts])
 }
@@ -308,6 +346,10 @@ impl WindowBuilder<'_> {
             .cloned()
             .map(PhysicalSortExpr::new_default)
             .chain(self.ordering.iter().chain(self.tie_breakers).cloned());
+        if self.calls.is_empty() {
+            let ordering = LexOrdering::new(sort_keys).expect("a window across cells has an order");
+            return Ok((add_sort(self.input, ordering)?, Vec::new()));
+        }
         let input_column_count = self.input.schema().fields().len();
         let plan = append_windows(self.input, sort_keys.collect(), self.calls)?;
         let results = list_columns(&plan.schema()).split_off(input_column_count);
@@ -324,8 +366,13 @@ fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Res
     let ordering = [PhysicalSortExpr::new(Arc::clone(&task_index), SortOptions::new(is_reversed, false))];
     let mut window =
         WindowBuilder { input: parts, keys: &keys, ordering: &ordering, tie_breakers: &[], calls: Vec::new() };
-    for ((_, summary), value) in std::iter::zip(&summaries, values) {
+    let mut state_columns = Vec::new();
+    for (column_index, (call, summary), value) in izip!(keys.len().., &summaries, values.clone()) {
         let definition = match summary.merge {
+            Merge::States => {
+                state_columns.extend(RunningCall::parse(call.as_ref()).map(|call| (column_index, call.kind)));
+                continue;
+            }
             Merge::Count => AggregateId::Sum.get_function().into(),
             _ => summary.function.definition.clone(),
         };
@@ -343,11 +390,16 @@ fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Res
             WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end),
         )?;
     }
-    let (plan, merged_values) = window.build_plan()?;
+    let (mut plan, merged_values) = window.build_plan()?;
+    if !state_columns.is_empty() {
+        plan = MergeStates { key_count: keys.len(), state_columns }.into_plan(vec![plan])?;
+    }
 
-    let mut columns = keys.clone();
-    for ((window, _), merged) in std::iter::zip(&summaries, merged_values) {
-        columns.push(Arc::new(CastExpr::new(merged, window.field()?.data_type().clone(), None)));
+    let mut columns = [&keys[..], &values].concat();
+    let results = std::iter::zip(&mut columns[keys.len()..], &summaries)
+        .filter(|(_, (_, summary))| summary.merge != Merge::States);
+    for ((column, (window, _)), merged) in results.zip(merged_values) {
+        *column = Arc::new(CastExpr::new(merged, window.field()?.data_type().clone(), None));
     }
     columns.push(task_index);
     Ok(Arc::new(ProjectionExec::try_new(name_columns(columns, "summary"), plan)?))
@@ -373,31 +425,48 @@ impl Distributor {
     }
 }
 
-/// Returns the window node's columns and then `extra_columns`. `rows` has the node's input and its local functions.
-pub(super) fn combine_with_summaries(
-    windows: &CellWindows<'_>,
-    rows: Plan,
-    summaries: Option<&Plan>,
-    extra_columns: &[Expression],
-) -> Result<Plan> {
-    let Some(summaries) = summaries else { return Ok(rows) };
-    let (row_schema, join) = (rows.schema(), join_groups(rows, &list_group_keys(windows), summaries)?);
-    let row_count = row_schema.fields().len();
-    let output_schema = windows.node.schema();
-    let mut columns = list_columns(&join.schema());
-    let mut merged_columns = columns.split_off(row_count).into_iter();
-    let mut local_columns = columns.split_off(output_schema.fields().len() - windows.functions.len()).into_iter();
+/// Gives the local functions in `rows` their seeds, and appends the other merged values of `summaries` to each row.
+pub(super) fn attach_summaries(windows: &CellWindows<'_>, rows: Plan, summaries: &Plan) -> Result<Plan> {
+    let keys = list_group_keys(windows);
+    let mut operator = ResumeWindows { seed_columns: Vec::new(), appended_columns: Vec::new() };
+    let mut column_indices = keys.len()..;
+    for (_, method) in &windows.functions {
+        let mut seed_column = None;
+        match method {
+            Method::Summarized(summary) if summary.is_seed => seed_column = column_indices.next(),
+            Method::Summarized(_) => operator.appended_columns.extend(column_indices.next()),
+            Method::Bounded(_) => {}
+        }
+        operator.seed_columns.extend(method.is_local().then_some(seed_column));
+    }
+    match operator.seed_columns.is_empty() {
+        true => join_groups(rows, &keys, summaries),
+        false => operator.into_plan(vec![rows, Arc::clone(summaries)]),
+    }
+}
+
+/// Returns the window node's columns, and then the last `extra_count` of `rows`. The others are from [`attach_summaries`].
+pub(super) fn combine_with_summaries(windows: &CellWindows<'_>, rows: Plan, extra_count: usize) -> Result<Plan> {
+    if !windows.has_summaries() {
+        return Ok(rows);
+    }
+    let (row_schema, output_schema) = (rows.schema(), windows.node.schema());
+    let mut columns = list_columns(&row_schema);
+    let input_count = output_schema.fields().len() - windows.functions.len();
+    let local_count = windows.functions.iter().filter(|(_, method)| method.is_local()).count();
+    let mut later_columns = columns.split_off(input_count + local_count).into_iter();
+    let mut local_columns = columns.split_off(input_count).into_iter();
     for (window, method) in &windows.functions {
         let local = method.is_local().then(|| local_columns.next()).flatten();
         columns.extend(match method {
-            Method::Bounded(_) => local,
-            Method::Summarized(summary) => {
+            Method::Summarized(summary) if !summary.is_seed => {
                 let data_type = window.field()?.data_type().clone();
-                merged_columns.next().map(|merged| summary.combine(local, merged, &data_type)).transpose()?
+                later_columns.next().map(|merged| summary.combine(local, merged, &data_type)).transpose()?
             }
+            _ => local,
         });
     }
-    columns.extend_from_slice(extra_columns);
-    let extra_fields = &row_schema.fields()[row_count - extra_columns.len()..];
-    project_columns(join, &columns, &Schema::new([output_schema.fields().as_ref(), extra_fields].concat()))
+    columns.extend(later_columns);
+    let extra_fields = &row_schema.fields()[row_schema.fields().len() - extra_count..];
+    project_columns(rows, &columns, &Schema::new([output_schema.fields().as_ref(), extra_fields].concat()))
 }
