@@ -32,7 +32,7 @@ impl Frames {
 
 /// Returns the signed distance of `bound` from the current row, `Some(None)` if it is unbounded, and `None` if the
 /// offset is not an integer.
-pub(super) fn get_bound_offset(bound: &WindowFrameBound) -> Option<Option<i64>> {
+pub fn get_bound_offset(bound: &WindowFrameBound) -> Option<Option<i64>> {
     let (offset, sign) = match bound {
         _ if bound.is_unbounded() => return Some(None),
         WindowFrameBound::CurrentRow => return Some(Some(0)),

@@ -33,6 +33,7 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
+pub use frames::get_bound_offset;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub use running::{MergeStates, ResumeWindows, RunningCall, RunningKind, SelectionKey, SummarizeParts};
 pub use task_index::AppendTaskIndex;

@@ -109,7 +109,7 @@ impl Entries<'_> {
             let state_start = state_entries.len();
             state_lengths.push(partition_keys.len());
             state_entries.extend(partition_keys.drain(..).map(|id| std::mem::replace(&mut latest_entries[id], NO_ROW)));
-            state_entries[state_start..].sort_unstable();
+            state_entries[state_start..].sort_unstable_by_key(|&entry| ((entry as usize) < selected_rows.len(), entry));
         }
         self.input.fill_peers(&mut results);
         Ok((results, create_states(&self.columns, state_entries, state_lengths)?))

@@ -1,6 +1,7 @@
 //! Distributes window functions: over cells that may divide a partition, as a join with totals, or by hash of the keys.
 
 mod across_cells;
+mod long_frames;
 mod overlap;
 mod summary;
 mod superseded_rows;
@@ -200,9 +201,12 @@ impl Distributor {
         if !is_suitable {
             return Ok(None);
         }
-        let mut relation = if let Some(shifts) = windows.find_overlap(&scan, &tree)? {
-            let router = RouteToCells { tree: Arc::clone(&tree), columns: columns.clone(), shifts: vec![shifts] };
-            self.compute_in_overlapping_cells(windows, &scan, &router, &subtrees)?.into()
+        let create_router =
+            |shifts| RouteToCells { tree: Arc::clone(&tree), columns: columns.clone(), shifts: vec![shifts] };
+        let mut relation = if let Some(router) = windows.find_shifts().map(create_router)
+            && let Some(rows) = self.compute_range_frames(windows, &scan, &router, &subtrees)?
+        {
+            rows.into()
         } else {
             // A summary describes a whole cell.
             let pieces = if windows.has_summaries() { PieceRows::Whole } else { PieceRows::Subcells(&subtrees) };

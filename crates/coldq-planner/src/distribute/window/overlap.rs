@@ -17,33 +17,53 @@ use crate::distribute::relation::Fragment;
 const CHEAP_OVERLAP: f64 = 0.25;
 /// A longer overlap may be this share of all cells. A frequent key would give one task four times as many rows.
 const MAX_OVERLAP_SHARE: f64 = 0.025;
+/// A task that gets summaries of the cells within its frames reads about this many other cells.
+const MAX_UNSUMMARIZED_OVERLAP: f64 = 2.0;
 
 impl CellWindows<'_> {
-    /// Returns the shifts under which a row is in the cells that need it, if all frames are short enough ranges.
-    pub(super) fn find_overlap(&self, scan: &CellScan, tree: &CellTree) -> Result<Option<ShiftRange>> {
+    /// Returns the shifts under which a row is in the cells that need it, if all frames are ranges.
+    pub(super) fn find_shifts(&self) -> Option<ShiftRange> {
         // Shifts below 2^61 can be added to the scan's own without overflow.
         let is_range = |extent: &FrameExtent| {
             extent.row_counts == [0, 0] && extent.distances.iter().all(|&distance| distance < 1 << 61)
         };
-        let Some(FrameExtent { distances: [before, after], .. }) =
-            self.merge_extents().filter(is_range).filter(|_| !self.has_summaries())
-        else {
-            return Ok(None);
-        };
+        let [before, after] = self.merge_extents().filter(is_range).filter(|_| !self.has_summaries())?.distances;
         let (earlier, later) = if self.ordering[0].options.descending { (after, before) } else { (before, after) };
-        let shifts = ShiftRange { first: -(later as i64), last: earlier as i64 };
-        let max_overlap = CHEAP_OVERLAP.max(MAX_OVERLAP_SHARE * f64::from(tree.get_cell_count()));
-        // The second test notices frames that reach into other days.
-        let is_short = scan.count_cells_in_span(tree.count_max_cells_per_key(), before + after) <= max_overlap
-            && scan.count_opened_splits(tree, shifts)? as f64
-                <= (1.0 + max_overlap) * scan.count_opened_splits(tree, ShiftRange::NONE)? as f64;
-        Ok(is_short.then_some(shifts))
+        Some(ShiftRange { first: -(later as i64), last: earlier as i64 })
     }
 }
 
+/// True if each cell reads at most `max_overlap` times its own rows from other cells.
+fn is_overlap_within(scan: &CellScan, router: &RouteToCells, max_overlap: f64) -> Result<bool> {
+    let (tree, shifts) = (&router.tree, router.shifts[0]);
+    // The second test notices frames that reach into other days.
+    let is_short = scan.count_cells_in_span(tree.count_max_cells_per_key(), shifts.last.abs_diff(shifts.first))
+        <= max_overlap
+        && scan.count_opened_splits(tree, shifts)? as f64
+            <= (1.0 + max_overlap) * scan.count_opened_splits(tree, ShiftRange::NONE)? as f64;
+    Ok(is_short)
+}
+
 impl Distributor {
-    /// `router` has the shifts from [`CellWindows::find_overlap`].
-    pub(super) fn compute_in_overlapping_cells(
+    /// `router` has the shifts from [`CellWindows::find_shifts`]. Returns `None` if the frames are too long.
+    pub(super) fn compute_range_frames(
+        &mut self,
+        windows: &CellWindows<'_>,
+        scan: &CellScan,
+        router: &RouteToCells,
+        subtrees: &[CellTree],
+    ) -> Result<Option<Fragment>> {
+        let max_overlap = CHEAP_OVERLAP.max(MAX_OVERLAP_SHARE * f64::from(router.tree.get_cell_count()));
+        if !is_overlap_within(scan, router, max_overlap.min(MAX_UNSUMMARIZED_OVERLAP))?
+            && let Some(rows) = self.compute_long_frames(windows, scan, router)?
+        {
+            return Ok(Some(rows));
+        }
+        let is_short = is_overlap_within(scan, router, max_overlap)?;
+        is_short.then(|| self.compute_in_overlapping_cells(windows, scan, router, subtrees)).transpose()
+    }
+
+    fn compute_in_overlapping_cells(
         &mut self,
         windows: &CellWindows<'_>,
         scan: &CellScan,
