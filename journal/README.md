@@ -48,6 +48,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [More operators inside cells](cells-in-arrival-order.md)
 - [Windows and band joins in cells](windows-and-band-joins.md)
 - [Sorting for windows, and more functions in cells](window-sort.md)
+- [Running window states, and frames longer than a cell](running-window-states.md)
 - [Any ASOF condition and any `EXCLUDE` frame](general-conditions-and-frames.md)
 - [Hash joins](hash-join.md)
 - [Aggregates, hash joins and sorts on word-encoded keys](word-keys.md)

@@ -143,8 +143,8 @@ def test_effective_spread_against_best_quote_moves_no_quotes(ticks):
     ],
 )
 def test_frames_longer_than_a_cell_equal_reference(updates, partitioning, frame):
-    sql = f"""SELECT id, count(*) OVER w AS a, avg(size) FILTER (bid > 0) OVER w AS b, max(size * id % 99991) OVER w AS c,
-            sum(if(id = 777, 1e300, size / 7)) OVER w AS d
+    sql = f"""SELECT id, count(*) OVER w AS a, avg(size) FILTER (bid > 0) OVER w AS b,
+            max(size * id % 99991) OVER w AS c, sum(if(id = 777, 1e300, size / 7)) OVER w AS d
         FROM updates WINDOW w AS ({partitioning} ORDER BY {frame})"""
     updates[0].check_query(sql, worker_count=12)
 

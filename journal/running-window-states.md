@@ -1,0 +1,53 @@
+# Running window states, and frames longer than a cell
+
+Figures are `usage.cpu_seconds` of `coldq query --workers 12 --stats FILE` under `zero-latency`, as sorted files / arrival order, on
+`coldq generate --days 2 --quotes-per-day 15000000 --symbols 500 --top-symbol-percent 8 --rows-per-row-group 122880`. Before is 5787e7ef, and after is
+the commit that adds this note. They are single runs, not alternated, on a shared machine of 32 cores, where equal runs differ by up to 20%.
+Each new answer equalled the old one, where there was one; `tests/windows/test_running_windows.py` checks smaller ones against DuckDB, pandas and a model.
+
+## Running functions
+
+The effective spread against the best of eight venues cost 26 times the plain ASOF join. The first pass sorted 16 computed columns. The second joined
+16 summaries to each row and evaluated 16 `CASE` expressions, and `greatest` had no kernel for NULLs.
+
+| Option | Verdict |
+|---|---|
+| Rewrite `greatest(last_value(CASE ..), ..)` to one function | Not built: it serves one spelling |
+| One pass, which defers the rows before every venue has quoted | Not built: the venues are unknown, and a silent one defers all rows |
+| Kernels that start from a state and return one | Chosen. The same state passes from batch to batch and from cell to cell, so no partition is copied or held |
+
+If all functions select rows in one order, the first pass drops superseded rows as it scans, and sorts almost nothing. The last rows of a batch wait
+for their last peer in a buffer that spills. The changes were measured only together.
+
+| Query | Before | After |
+|---|---|---|
+| Plain effective spread | 1.7 / 3.2 | 1.8 / 3.9 |
+| With 16 `last_value(CASE .. IGNORE NULLS)` | 43 / 54 | 8.8 / 13.4 |
+| With 16 `last(..) FILTER` | timeout | 8.6 / 12.4 |
+| With 16 `arg_max(.., ts) FILTER` | timeout | 10.5 / 13.9 |
+| With `max_of_latest` and `min_of_latest` | | 8.5 / 12.3 |
+| Running sum | 2.7 / 4.4 | 2.0 / 3.4 |
+| `rank` | 1.9 / 3.3 | 1.5 / 3.0 |
+| Running `stddev`, before in one task for each key | 3.4 / 7.0 | 4.1 / 6.6 |
+| `ewm_mean` by rows; by time | | 4.6 / 8.0; 5.5 / 9.3 |
+| Median of 30 neighbors with `EXCLUDE`, 1.5 million trades | 7.8 / 9.8 | 1.0 / 1.3 |
+| Median of 100 trades: a sorted array instead of ranking all rows, which gained nothing measurable | 0.9 / 1.0 to 1.2 | 0.9 / 1.0 |
+
+The first version listed a state's own rows before those of its seed, so `arg_max_of_latest` broke a tie wrongly after two batches. The model test found it.
+
+`max_of_latest` misses its target of 3 times the plain join: it takes 4.7 / 3.2. The guess that its tournament tree would take 5 ns a row was wrong;
+it is 13% of the profile, about 17 ns. Nothing else exceeds 6%. Two scans and the join alone give a ratio of about 2. Not tried: skipping the first pass for keys
+that no later cell has, sharing key identifiers between calls, and nodes of 64 bits.
+
+## Long `RANGE` frames
+
+Once a frame is as long as a cell, nearly every row was deferred to one task for its key.
+
+| Option | Verdict |
+|---|---|
+| Subtract prefix sums | Not built: a huge or infinite value outside the frame breaks the tolerance of float sums |
+| A band aggregate of the table with itself | Not built: it exchanges up to four rows for each row |
+| Read the cells at the frames' ends, and one row of aggregates for each cell in between | Chosen. It needs no new operator: a count becomes a sum |
+
+The cells to read follow from the row groups' bounds, clipped to the cell. A cell's own bounds would not do: one that spans a weekend covers two whole days once shifted.
+Moments, quantiles and long `ROWS` frames still defer their rows.
