@@ -34,10 +34,11 @@ for their last peer in a buffer that spills. The changes were measured only toge
 | Median of 100 trades: a sorted array instead of ranking all rows, which gained nothing measurable | 0.9 / 1.0 to 1.2 | 0.9 / 1.0 |
 
 The first version listed a state's own rows before those of its seed, so `arg_max_of_latest` broke a tie wrongly after two batches. The model test found it.
+It also counted a `dense_rank` group twice if a batch ended inside it, which only the unit tests with batches of 16 rows showed.
 
 `max_of_latest` misses its target of 3 times the plain join: it takes 4.7 / 3.2. The guess that its tournament tree would take 5 ns a row was wrong;
 it is 13% of the profile, about 17 ns. Nothing else exceeds 6%. Two scans and the join alone give a ratio of about 2. Not tried: skipping the first pass for keys
-that no later cell has, sharing key identifiers between calls, and nodes of 64 bits.
+that no later cell has, and sharing key identifiers between calls. Nodes of 64 bits without a branch, added after the table, took 7.2 s instead of 7.7 to 8.5 s, a ratio of 4.3.
 
 ## Long `RANGE` frames
 
@@ -51,3 +52,10 @@ Once a frame is as long as a cell, nearly every row was deferred to one task for
 
 The cells to read follow from the row groups' bounds, clipped to the cell. A cell's own bounds would not do: one that spans a weekend covers two whole days once shifted.
 Moments, quantiles and long `ROWS` frames still defer their rows.
+
+| Query, default options, single runs, answers not checked at this size | Cells sized by estimated work | At most 600,000 scanned rows in a cell |
+|---|---|---|
+| A one-day mean over one venue of a symbol with 48 million quotes | 8 tasks, 40 CPU s; the longest exceeded memory and took 17 s | 81 tasks, 12 CPU s, the longest 0.2 s |
+| A five-day mean over 56.6 million quotes of one symbol in 60 days | | 95 tasks, 33 CPU s, 3.4 s elapsed under `zero-latency` |
+
+That is 580 ns a row, five times a short frame: a task sorts and evaluates about three cells.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::Expression;
-use coldq_functions::RunningFunction;
+use coldq_functions::{RunningFunction, get_aggregate};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition};
 use datafusion::physical_expr::expressions::{CaseExpr, Column, Literal};
@@ -153,7 +153,11 @@ impl RunningCall {
                         let key = if is_constant { SelectionKey::Constant } else { SelectionKey::SecondArgument };
                         select(key, name.starts_with("arg_max"), !name.ends_with("null"))
                     }
-                    (name, [_]) if ACCUMULATOR_NAMES.contains(&name) => RunningKind::Accumulator(name.to_owned()),
+                    (name, [_])
+                        if ACCUMULATOR_NAMES.contains(&name) && **get_aggregate(name).ok()? == *aggregate.fun() =>
+                    {
+                        RunningKind::Accumulator(name.to_owned())
+                    }
                     _ => return None,
                 };
                 (kind, find_frame_end(window)?)

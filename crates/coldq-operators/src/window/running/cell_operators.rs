@@ -22,15 +22,15 @@ use super::{RunningKind, RunningWindows};
 use crate::batches::{coalesce_batches, compact_batch, concatenate_batches};
 use crate::get_slice_memory_size;
 use crate::key_table::{KeyTable, MISSING_KEY_ID};
-use crate::specialize::get_specialized_node;
 use crate::spill::MemoryBudget;
 use crate::window::partitions::{Chunk, KeyedBatch, KeyedBatchStream, read_partitions};
 use crate::window::{get_partition_keys, read_keyed_batches, split_keyed_batches};
 
-/// Returns the window node that `plan` runs, and its partition keys.
+/// Returns the window node in `plan`, which decoding may have wrapped, and its partition keys.
 fn find_window_node(plan: &Plan) -> Result<(&Plan, &[Expression])> {
-    let node = get_specialized_node(plan).unwrap_or(plan);
-    Ok((node, get_partition_keys(node).ok_or_else(|| internal_datafusion_err!("{} is no window", node.name()))?))
+    let mut nodes = std::iter::successors(Some(plan), |node| node.children().into_iter().exactly_one().ok());
+    let window = nodes.find_map(|node| Some((node, get_partition_keys(node)?)));
+    window.ok_or_else(|| internal_datafusion_err!("{} is no window", plan.name()))
 }
 
 /// Emits the last row of each partition of its child, a window node that has only running functions.

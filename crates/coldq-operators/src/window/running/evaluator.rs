@@ -139,6 +139,9 @@ impl RunningWindows {
             }
             let arguments = evaluate_expressions(&call.arguments, rows)?;
             let selected_rows = match call.kind {
+                RunningKind::DenseRank if continues_peers => {
+                    BooleanBuffer::collect_bool(rows.num_rows(), |row| row > 0 && peer_starts.value(row))
+                }
                 RunningKind::DenseRank => peer_starts.clone(),
                 _ => call.select_rows(rows, &arguments)?,
             };

@@ -139,6 +139,11 @@ impl Entries<'_> {
     }
 }
 
+/// Has no branch, which prices would mispredict.
+fn select_minimum<N: Ord + Copy>(left: N, right: N) -> N {
+    std::hint::select_unpredictable(left < right, left, right)
+}
+
 pub(super) fn reduce_latest_rows(input: KernelInput<'_>, is_max: bool, is_sum: bool) -> Result<KernelOutput> {
     let mut columns = input.arguments.to_vec();
     if let Some(seeds) = input.seeds {
@@ -155,8 +160,16 @@ pub(super) fn reduce_latest_rows(input: KernelInput<'_>, is_max: bool, is_sum: b
     }
     // A node has the rank, then a bit that lets a seed win a tie, and then the entry. The identity ends in `NO_ROW`.
     let row_count = input.selected_rows.len();
-    let create_leaf = |entry| i128::from(ranks[entry]) << 64 | i128::from(entry < row_count) << 32 | entry as i128;
-    let (best_entries, states) = entries.reduce_entries(i128::MAX, create_leaf, Ord::min, |root| root as u32)?;
+    let encode_entry = |entry: usize| u64::from(entry < row_count) << 32 | entry as u64;
+    let (least, greatest) =
+        ranks.iter().fold((i64::MAX, i64::MIN), |(least, greatest), &rank| (least.min(rank), greatest.max(rank)));
+    let (best_entries, states) = if greatest.abs_diff(least) < 1 << 31 {
+        let create_leaf = |entry: usize| ((ranks[entry] - least) as u64) << 33 | encode_entry(entry);
+        entries.reduce_entries(u64::MAX, create_leaf, select_minimum, |root| root as u32)?
+    } else {
+        let create_leaf = |entry: usize| i128::from(ranks[entry]) << 64 | i128::from(encode_entry(entry));
+        entries.reduce_entries(i128::MAX, create_leaf, select_minimum, |root| root as u32)?
+    };
     Ok(KernelOutput { results: take(&entries.columns[PAYLOAD], &build_indices(best_entries), None)?, states })
 }
 

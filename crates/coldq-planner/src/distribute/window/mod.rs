@@ -188,7 +188,10 @@ impl Distributor {
         if scan.is_scattered(task_count)? {
             return Ok(None);
         }
-        let (tree, subtrees) = build_subdivided_cells(&[&scan.extents], scan.limit_cell_count(task_count))?;
+        let (mut tree, mut subtrees) = build_subdivided_cells(&[&scan.extents], scan.limit_cell_count(task_count))?;
+        if let Some(cell_count) = self.count_cells_for_frames(windows, &scan, &tree)? {
+            (tree, subtrees) = build_subdivided_cells(&[&scan.extents], cell_count)?;
+        }
         let tree = Arc::new(tree);
         let boundary_count = count_parts(windows, &tree);
         // Bounds that all overlap say nothing about the distribution, and only times are likely to be nearly uniform.

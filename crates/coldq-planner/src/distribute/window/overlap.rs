@@ -19,6 +19,10 @@ const CHEAP_OVERLAP: f64 = 0.25;
 const MAX_OVERLAP_SHARE: f64 = 0.025;
 /// A task that gets summaries of the cells within its frames reads about this many other cells.
 const MAX_UNSUMMARIZED_OVERLAP: f64 = 2.0;
+/// Three such cells, and the frames of their rows, take about a third of a worker's memory pool.
+const LONG_FRAME_CELL_ROW_COUNT: f64 = 600e3;
+/// Up to this many scanned rows are assumed to pass a filter such as `symbol = 'X'`, whose estimate may be far too low.
+const MAX_ASSUMED_ROW_COUNT: f64 = 200e6;
 
 impl CellWindows<'_> {
     /// Returns the shifts under which a row is in the cells that need it, if all frames are ranges.
@@ -34,8 +38,7 @@ impl CellWindows<'_> {
 }
 
 /// True if each cell reads at most `max_overlap` times its own rows from other cells.
-fn is_overlap_within(scan: &CellScan, router: &RouteToCells, max_overlap: f64) -> Result<bool> {
-    let (tree, shifts) = (&router.tree, router.shifts[0]);
+fn is_overlap_within(scan: &CellScan, tree: &CellTree, shifts: ShiftRange, max_overlap: f64) -> Result<bool> {
     // The second test notices frames that reach into other days.
     let is_short = scan.count_cells_in_span(tree.count_max_cells_per_key(), shifts.last.abs_diff(shifts.first))
         <= max_overlap
@@ -45,6 +48,21 @@ fn is_overlap_within(scan: &CellScan, router: &RouteToCells, max_overlap: f64) -
 }
 
 impl Distributor {
+    /// Returns the least number of cells with which the tasks hold their frames in memory, if `tree` has too few.
+    pub(super) fn count_cells_for_frames(
+        &mut self,
+        windows: &CellWindows<'_>,
+        scan: &CellScan,
+        tree: &CellTree,
+    ) -> Result<Option<u32>> {
+        let Some(shifts) = windows.find_shifts() else { return Ok(None) };
+        let row_count =
+            self.estimator.estimate_row_count(&scan.source.plan)?.max(scan.get_row_count().min(MAX_ASSUMED_ROW_COUNT));
+        let cell_count =
+            scan.limit_cell_count(((row_count / LONG_FRAME_CELL_ROW_COUNT) as u32).min(self.cost_model.max_task_count));
+        Ok((cell_count > tree.get_cell_count() && !is_overlap_within(scan, tree, shifts, 1.0)?).then_some(cell_count))
+    }
+
     /// `router` has the shifts from [`CellWindows::find_shifts`]. Returns `None` if the frames are too long.
     pub(super) fn compute_range_frames(
         &mut self,
@@ -54,12 +72,12 @@ impl Distributor {
         subtrees: &[CellTree],
     ) -> Result<Option<Fragment>> {
         let max_overlap = CHEAP_OVERLAP.max(MAX_OVERLAP_SHARE * f64::from(router.tree.get_cell_count()));
-        if !is_overlap_within(scan, router, max_overlap.min(MAX_UNSUMMARIZED_OVERLAP))?
+        if !is_overlap_within(scan, &router.tree, router.shifts[0], max_overlap.min(MAX_UNSUMMARIZED_OVERLAP))?
             && let Some(rows) = self.compute_long_frames(windows, scan, router)?
         {
             return Ok(Some(rows));
         }
-        let is_short = is_overlap_within(scan, router, max_overlap)?;
+        let is_short = is_overlap_within(scan, &router.tree, router.shifts[0], max_overlap)?;
         is_short.then(|| self.compute_in_overlapping_cells(windows, scan, router, subtrees)).transpose()
     }
 
