@@ -84,6 +84,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Writing tables exactly once](table-writes.md)
 - [Transactions](transactions.md)
 - [Base files, parts and the scan list](table-parts.md)
+- [Concurrent steps of `table optimize`](concurrent-optimize.md)
 - [Deleting rows](deleting-rows.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Files with two readings](ambiguous-files.md)

@@ -58,7 +58,7 @@ A worker's link delivers less plain text than that, so only compressed files are
 
 `python -m benchmarks.csv_scan` at the commit that adds this note: 330 MB of text, `zero-latency`, one node of a shared 32-core
 EPYC with a load average of 15 to 25. It was a dev build, with `opt-level=3`, one codegen unit and no debug checks for `coldq-csv`
-and `simd-csv`. A release build has not been measured. The figures are MB of text for a CPU second of whole worker processes, in
+and `simd-csv`. The figures are MB of text for a CPU second of whole worker processes, in
 three runs.
 
 | File | `count(*)` | All 23 columns | `CREATE TABLE AS` |
@@ -68,6 +68,10 @@ three runs.
 | Zstandard, 103 MB | 313, 302, 296 | 185, 185, 140 | 80, 81, 80 |
 
 DuckDB with one thread read all columns of the local gzip file at 71, 80 and 62.
+
+A later release build, with the same command and machine, read all columns at 131, 126 and 120 (plain), 197, 185 and 186 (gzip), and
+165, 195 and 182 (Zstandard). `CREATE TABLE AS` reached 41 to 43, 87 to 98, and 74 to 84. So plain text misses the target of 150. Why it costs
+more than compressed text is not known.
 
 The plain file misses the target. It gets 12 workers, and `perf` shows 26% of their time on the thread that starts the process and
 receives bytes. For gzip, a tenth of an earlier profile was in CRC and `memchr` intrinsics that the dev profile does not inline.
