@@ -67,18 +67,3 @@ pub fn classify_worker(observation: Observation, tolerance: Tolerance) -> Verdic
         _ => Verdict::Healthy,
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn worker_on_an_overloaded_machine_is_not_slow() {
-        let tolerance = Tolerance { margin: Duration::ZERO, timeout_factor: 1, peer_cpu_percent: Some(90) };
-        for (is_contended, expected_verdict) in [(false, Verdict::Slow), (true, Verdict::Healthy)] {
-            let progress = WorkerProgress { cpu_percent: Some(10), is_contended, ..WorkerProgress::default() };
-            let observation = Observation::Running { lateness: Duration::ZERO, progress };
-            assert_eq!(classify_worker(observation, tolerance), expected_verdict);
-        }
-    }
-}

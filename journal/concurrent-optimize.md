@@ -1,0 +1,39 @@
+# Concurrent steps of `table optimize`
+
+## Problem
+
+The command sorted one day at a time. A small day took 1.3 s, nearly all of it a cold start and round trips, and 500 real days would take seven hours.
+Each commit also decodes and encodes the table's whole state, so the commits alone are quadratic in the number of days.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| One query for many days | Files would have to be traced to their sources' parts, and a failure or a cost limit would lose all days |
+| Concurrent steps that each commit | They conflict on the version number, and each loser rebuilds the table's state. The commits stay serial |
+| Concurrent steps, and a group commit | **Chosen.** The step that holds the lock commits every waiting part, so batches grow when commits are slow |
+
+- **A failed group.** One part's conflict must not discard its neighbors, so each then commits alone. After an *unknown* outcome none may retry:
+  a created table promotes a part at once, the retry would look like a conflict, and the step would delete files that a version names.
+- **Cost.** Each running step reserves its whole `--max-cost`. So the total limit holds as before, and the last steps under it run alone.
+- **Concurrency.** The client does not know the cloud's size. The window starts at 8 steps, and grows by one for each finished step, up to 32 steps and 2,000 workers.
+  It shrinks by one for a step that took 2.5 times as long as the fastest, relative to their estimates. These constants are not tuned.
+
+## Measurement
+
+`coldq table optimize q --partition-by date --sort-by symbol,ts` on 100 generated days of 200,000 quotes in arrival order, under `standard`, with one node on a shared
+32-core machine whose load average was 50 or more. Release builds ran alternately. The row count and a sum of row hashes were equal before and after every run.
+
+| Commit | Seconds | Dataset versions committed |
+|---|---|---|
+| 5787e7ef | 135, 127, 125 | 100 |
+| 7b12378c | 17.7, 15.8, 15.8 | 37, 32, 35 |
+
+7b12378c also has the workers' leases. The gains of the window and of the group commit were not separated.
+
+## Left open
+
+The target is 30 s for 250 small days; these figures extrapolate to 40 s. Real days have not been measured. Sorted input is still shuffled,
+and adding each part of a batch indexes all base files again.
