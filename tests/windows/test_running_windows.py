@@ -133,6 +133,32 @@ def test_effective_spread_against_best_quote_moves_no_quotes(ticks):
         assert result.statistics["bytes_exchanged"] < 2 * 450_000
 
 
+BOUND = "ts < TIMESTAMPTZ '2026-01-05 12:00:00-05'"
+
+
+@pytest.mark.parametrize("condition", [BOUND, "date = '2026-01-06'"])
+def test_filter_prunes_through_best_quotes(ticks, condition):
+    view = "SELECT *, max_of_latest(bid, venue) OVER (PARTITION BY date, symbol ORDER BY ts) AS best FROM quotes"
+    whole = ticks.cloud.run_query(f"SELECT sum(best) FILTER ({condition}) AS total FROM ({view})")
+    pruned = ticks.cloud.run_query(f"SELECT sum(best) AS total FROM ({view}) WHERE {condition}")
+    assert_tables_equal(pruned.table, whole.table)
+    assert pruned.statistics["bytes_scanned"] < 0.4 * whole.statistics["bytes_scanned"]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "lag(size, -3) OVER (ORDER BY ts, id)",
+        "ntile(7) OVER (ORDER BY ts, id)",
+        "cume_dist() OVER (ORDER BY ts)",
+        "sum(size) OVER (ORDER BY ts DESC)",
+        "sum(size) OVER (ORDER BY ts, id ROWS BETWEEN 1 PRECEDING AND 9 FOLLOWING)",
+    ],
+)
+def test_upper_bound_stays_above_a_window_that_reads_later_rows(updates, call):
+    updates[0].check_query(f"FROM (SELECT id, ts, {call} AS x FROM updates) WHERE ts < '1970-01-01 00:00:01'")
+
+
 @pytest.mark.parametrize("partitioning", ["", "PARTITION BY symbol", "PARTITION BY symbol, venue"])
 @pytest.mark.parametrize(
     "frame",

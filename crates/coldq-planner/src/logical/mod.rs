@@ -15,6 +15,7 @@ mod materialized_tables;
 mod row_order;
 mod simplification;
 mod substituted_types;
+mod window_bounds;
 
 use std::sync::Arc;
 
@@ -52,6 +53,7 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
         Arc::new(EliminateFilteredOuterJoin),
         Arc::new(PushDownSafeLimits),
         Arc::new(PushDownSafeFilters),
+        Arc::new(window_bounds::PushDownWindowBounds),
         Arc::new(InferAsofKeyFilters),
     ];
     let column_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
