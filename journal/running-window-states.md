@@ -59,3 +59,8 @@ Moments, quantiles and long `ROWS` frames still defer their rows.
 | A five-day mean over 56.6 million quotes of one symbol in 60 days | | 95 tasks, 33 CPU s, 3.4 s elapsed under `zero-latency` |
 
 That is 580 ns a row, five times a short frame: a task sorts and evaluates about three cells.
+
+## Last measurement
+
+At 3659f68b, on the first data and under a load of over 100, the plain join took 1.6 / 3.0 CPU s, the `CASE` form 8.7 / 12.2 and `max_of_latest` 7.3 / 11.6.
+Those ratios are 5.4 / 4.1 against a target of 5, and 4.5 / 3.9 against a target of 3.
