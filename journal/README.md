@@ -47,6 +47,8 @@ Each note records one design decision: the problem, the options that were tried,
 - [Windows and markouts at real size](cells-at-real-size.md)
 - [More operators inside cells](cells-in-arrival-order.md)
 - [Windows and band joins in cells](windows-and-band-joins.md)
+- [Aggregates over bands, without pairs](band-aggregates.md)
+- [Deferred ASOF rows, and the first look-back](asof-skew-and-look-back.md)
 - [Sorting for windows, and more functions in cells](window-sort.md)
 - [Running window states, and frames longer than a cell](running-window-states.md)
 - [Any ASOF condition and any `EXCLUDE` frame](general-conditions-and-frames.md)

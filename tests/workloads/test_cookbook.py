@@ -18,8 +18,9 @@ ORDERS = """
 
 
 def check_recipe(ticks, sql, *arguments, reference_prefix=""):
-    # DuckDB breaks ASOF ties arbitrarily.
-    reference_sql = sql.replace(" quotes ", " quotes /* keep last per symbol, ts */ ") if "ASOF" in sql else sql
+    # DuckDB breaks ASOF ties arbitrarily. A plain left join needs all tied rows.
+    marked_sql = re.sub(r"(?<!\nLEFT JOIN) quotes ", " quotes /* keep last per symbol, ts */ ", sql)
+    reference_sql = marked_sql if "ASOF" in sql else sql
     actual = ticks.cloud.run_query(sql, *arguments).table
     assert actual.num_rows > 0
     assert_tables_equal(actual, ticks.reference.run_query(reference_prefix + reference_sql))

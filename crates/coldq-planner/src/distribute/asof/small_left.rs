@@ -88,9 +88,9 @@ impl Join<'_> {
 }
 
 /// Lists the windows of the rounds before the last, which has none.
-fn list_windows(join: &Join<'_>, layout: TimeLayout) -> impl Iterator<Item = SearchWindow> {
+fn list_windows(layout: TimeLayout, rows_per_key: f64) -> impl Iterator<Item = SearchWindow> {
     let [short_length, long_length] = MAX_WINDOW_FRACTIONS.map(|fraction| fraction * layout.duration);
-    let mean_gap = layout.duration * join.key_count / join.right_row_count.max(1.0);
+    let mean_gap = layout.duration / rows_per_key.max(1.0);
     let first_length = short_length.min(FIRST_WINDOW_GAP_COUNT * mean_gap);
     // On files that are sorted by the key, a key with a long gap has few row groups.
     let ratio = if layout.is_sorted_by_key { short_length } else { long_length } / first_length;
@@ -125,7 +125,7 @@ impl Distributor {
         };
         let window_count = filtered
             .time_layout
-            .and_then(|layout| list_windows(join, layout).next())
+            .and_then(|layout| list_windows(layout, join.right_row_count / join.key_count).next())
             .map_or(0, |window| window.max_window_count);
         let max_row_count = max_row_count.min((window_count / join.specification.probes.len()) as f64);
         if low_row_count > max_row_count {
@@ -174,7 +174,7 @@ impl Distributor {
             let window = filtered
                 .time_layout
                 .filter(|_| !has_joins)
-                .and_then(|layout| list_windows(join, layout).nth(domains.len()));
+                .and_then(|layout| list_windows(layout, join.right_row_count / join.key_count).nth(domains.len()));
             domains.push(self.commit_domain(&filtered, unresolved.into(), condition.source.clone(), window)?);
             if window.is_none() {
                 break filtered.plan;
@@ -202,5 +202,22 @@ impl Distributor {
             right.work_seconds += match_count * SECONDS_PER_PROBE * f64::from(right.task_count);
             Ok(right.extend_in_place(Arc::new(plan), row_fraction, SECONDS_PER_RIGHT_ROW))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_window_does_not_grow_with_the_period() {
+        let list_lengths = |day_count: f64, is_sorted_by_key| -> Vec<i64> {
+            let layout = TimeLayout { duration: day_count * 23_400.0, point_selectivity: 1e-6, is_sorted_by_key };
+            list_windows(layout, day_count * 150_000.0).map(|window| window.max_length).collect()
+        };
+        assert_eq!(list_lengths(1.0, false), [10, 732]);
+        assert_eq!(list_lengths(250.0, false), [10, 1351, 182_813]);
+        assert_eq!(list_lengths(1.0, true), [12]);
+        assert_eq!(list_lengths(250.0, true), [10, 2857]);
     }
 }

@@ -32,9 +32,10 @@ pub(super) fn close_open_bound(
     let disjunction = conjunct.downcast_ref::<BinaryExpr>().filter(|binary| *binary.op() == Operator::Or)?;
     let (left, right) = (disjunction.left(), disjunction.right());
     let (test, operands) =
-        if left.is::<IsNullExpr>() { (left, split_inequality(right)?) } else { (right, split_inequality(left)?) };
-    let tested = test.downcast_ref::<IsNullExpr>()?.arg();
-    // Any other value might fail on a row that the inequality decides.
+        [(left, right), (right, left)].into_iter().find_map(|(test, other)| Some((test, split_inequality(other)?)))?;
+    // Below a join without keys, a projection has computed the test. Any other value might fail on a row that the
+    // inequality decides.
+    let tested = test.downcast_ref::<IsNullExpr>().map_or(test, IsNullExpr::arg);
     let (tested_side, _) =
         bind_operand(tested, filter).filter(|_| get_column_index(tested).is_some() || operands.contains(&tested))?;
     let close_operand = |operand: &Expression, is_upper: bool| -> Option<Expression> {
