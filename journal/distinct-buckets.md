@@ -29,3 +29,15 @@ A sorted set of a million random words has 64 - 20 + 1.44 = 45.4 bits for each. 
 need about 100 ns a row, against the measured 143.
 
 Exchanging only fingerprints was rejected on paper: resolving their collisions needs a second scan and two more exchanges.
+
+## At 7cf9bda6
+
+The count of 600 million sorted quotes takes 115 CPU s and exchanges 3.4 GB. Its longest task has 1.3 CPU s, against a median of 1.2 (one run; before, 698 and 24).
+Three alternating runs against 5787e7ef, as above but on `arrival-pyarrow` and under load:
+
+| Query | Worker CPU s before | After | MB exchanged |
+|---|---|---|---|
+| That count | 20.4 to 21.2 | 5.1 to 5.6 | 245 to 172 |
+| The same by symbol | 28.1 to 30.1 | 5.6 to 6.2 | 246 to 205 |
+| `distinct_messages` | 10.3 to 11.7 | 10.9 to 11.8 | 256 to 220 |
+| `latency_quantiles` | 4.8 to 5.6 | 5.0 to 5.4 | 35 to 33 |

@@ -54,3 +54,11 @@ Before the last of these changes, the geometric mean for TPC-DS at 4 workers was
   identifiers left 8.2 s; concatenation inside views and a key table that is sized once gave 6.8 s; cells on the
   bucketed time gave 5.1 s and no exchange, where it was 119 MB.
 - `block_trades` reads 2 million rows for each day and keeps under 1%; its CPU time is the start of its workers.
+
+## Comparisons on a frequent key
+
+A probe row that fails a comparison with both extremes of its key now gets no pairs, for any join type and number of conjuncts. Sorting each key's rows would skip
+more pairs, but loses the shuffled order that finds a first match early. A query that timed out now finishes (`tests/joins/test_frequent_keys.py`); it was not timed.
+
+**Failed.** For a key that is frequent in both inputs of a semi join, I kept only each batch's extremes before spilling, and read a self-join's input twice.
+The test still filled its disk, for a reason that was not found. Both changes were removed.

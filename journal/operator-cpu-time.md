@@ -92,3 +92,16 @@ In simple aggregates, the kernel has 15 to 30% of the samples and decoding much 
 | `approx_count_distinct` of unique values | 1.9 | It is exact |
 
 Some queries that take DuckDB about a second or less are also above 1.5 at this size, such as `market_betas` on sorted files at 2.2.
+
+## TPC-H, TPC-DS and redundant work
+
+At 5787e7ef, `python -m benchmarks tpc --runs 1` gave 1.24 of DuckDB's CPU time on TPC-H at scale factor 3, and 1.44 on TPC-DS at 2, on the shared machine. Plans alone cannot
+reach 0.8: the plain scan of TPC-H 6 has 1.3. In TPC-H, page faults take 20% of the samples, 12.5 of them in `memmove`, and Snappy 15%.
+
+| Rewrite (single runs on the TPC-DS tables; the later build has other changes too) | Worker CPU s |
+|---|---|
+| 90 sums of a column plus a constant share one sum and one count | 3.29 to 0.08 |
+| A `WITH` union becomes a table for each label that its readers select: queries 4, 11 and 74 | 11.7 to 10.4; 6.2 to 5.7; 2.2 to 2.2 |
+| A key that is a function of other keys is computed after grouping | Not timed |
+
+The second is within the noise, so the excluded branches were not the main cost. Those queries also group and exchange up to seven strings for each customer.

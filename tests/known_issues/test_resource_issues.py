@@ -14,11 +14,6 @@ QUADRATIC_STATEMENTS = {
         "ON x.k = y.k AND x.i >= y.i AND hash(x.i) <> y.v",
         1_999_997,
     ),
-    "exists_with_two_comparisons_that_most_rows_fail": (
-        f"SELECT count(*) FROM {NUMBERS} x "
-        f"WHERE EXISTS (FROM {NUMBERS} y WHERE y.k = x.k AND y.i > x.i + 1999990 AND y.i % 2 <> x.i % 2)",
-        5,
-    ),
 }
 EVENTS = """(SELECT i AS id, i * 7919 % 4000000 AS ts, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
              FROM range(4000000) r(i))"""

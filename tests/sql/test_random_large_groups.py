@@ -62,3 +62,24 @@ def test_aggregates_of_large_groups_equal_reference(large_groups, seed):
     calls = ", ".join(f"{draw_call(random)} AS c{index}" for index in range(random.randint(1, 5)))
     sql = f"SELECT {calls} FROM t WHERE id % 7 < {random.choice([0] + [7] * 12)} GROUP BY {random.choice(KEYS)}"
     large_groups.check_query(sql, "--exchange-levels", random.randint(1, 2), worker_count=random.choice([1, 4, 12]))
+
+
+OFFSET_SUMS = "sum(small + 1) AS a, sum(small + -2) AS b, sum(small + 3) AS c, sum(small + 4) FILTER (id < 9) AS d"
+LABELLED_UNION = """WITH u AS (SELECT 'a' AS label, small, sum(id) AS total FROM t GROUP BY small
+    UNION ALL SELECT 'b', small, count(*) FROM t GROUP BY small UNION ALL SELECT 'a', 1, 2)"""
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT small, small // 7 AS k, max(small // 7) AS m, {OFFSET_SUMS} FROM t GROUP BY ALL"
+        " HAVING k IS DISTINCT FROM 3",
+        f"SELECT {OFFSET_SUMS} FROM t WHERE id < 0",
+        f"SELECT small, small > 0 AS k, {OFFSET_SUMS} FROM t GROUP BY CUBE (1, 2)",
+        f"{LABELLED_UNION} SELECT x.total - y.total AS d FROM u x JOIN u y USING (small)"
+        " WHERE x.label = 'a' AND y.label = 'b'",
+        f"{LABELLED_UNION} FROM u WHERE label = 'a' UNION ALL FROM u WHERE label = 'c'",
+    ],
+)
+def test_redundant_keys_sums_and_branches_give_the_reference_answer(large_groups, sql):
+    large_groups.check_query(sql, worker_count=4)

@@ -11,6 +11,7 @@ use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::joins::utils::JoinFilter;
 
 use super::build_side::NO_MATCH;
 use super::nearest::bind_filter_operand;
@@ -19,27 +20,40 @@ use crate::batches::{compact_batch, concatenate_batches};
 /// With fewer build rows for each key, testing all pairs is as fast.
 const MIN_KEY_ROW_COUNT: u32 = 64;
 
+/// `key_offsets` has the start of each key's build rows, and then their end.
+pub(super) fn has_frequent_key(key_offsets: &[u32]) -> bool {
+    key_offsets.windows(2).any(|bounds| bounds[1] - bounds[0] >= MIN_KEY_ROW_COUNT)
+}
+
+/// If `condition` of `filter` is such a comparison, returns each operand on the schema of its side.
+pub(super) fn bind_comparison(condition: &Expression, filter: &JoinFilter) -> Option<[(JoinSide, Expression); 2]> {
+    use Operator::{Gt, GtEq, Lt, LtEq, NotEq};
+    let comparison = condition.downcast_ref::<BinaryExpr>().filter(|_| !is_volatile(condition))?;
+    let operands = [bind_filter_operand(comparison.left(), filter)?, bind_filter_operand(comparison.right(), filter)?];
+    let is_supported = matches!(comparison.op(), Lt | LtEq | Gt | GtEq | NotEq)
+        && operands[0].0 != operands[1].0
+        && !comparison.left().data_type(filter.schema()).ok()?.is_nested();
+    is_supported.then_some(operands)
+}
+
 /// The comparison's operand on the input whose rows the join does not emit.
 pub(super) struct ComparedOperand(Expression);
 
 impl ComparedOperand {
     /// `key_offsets` has the start of each key's build rows, and then their end.
     pub fn detect(join: &HashJoinExec, key_offsets: &[u32]) -> Option<(JoinSide, Self)> {
-        use Operator::{Gt, GtEq, Lt, LtEq, NotEq};
+        Self::find_in_filter(join).filter(|_| has_frequent_key(key_offsets))
+    }
+
+    fn find_in_filter(join: &HashJoinExec) -> Option<(JoinSide, Self)> {
         let side = match join.join_type() {
             JoinType::LeftSemi | JoinType::LeftAnti => JoinSide::Right,
             JoinType::RightSemi | JoinType::RightAnti => JoinSide::Left,
             _ => return None,
         };
-        let filter = join.filter().filter(|filter| !is_volatile(filter.expression()))?;
-        let comparison = filter.expression().downcast_ref::<BinaryExpr>()?;
-        let operands =
-            [bind_filter_operand(comparison.left(), filter)?, bind_filter_operand(comparison.right(), filter)?];
-        let is_supported = matches!(comparison.op(), Lt | LtEq | Gt | GtEq | NotEq)
-            && operands[0].0 != operands[1].0
-            && !comparison.left().data_type(filter.schema()).ok()?.is_nested()
-            && key_offsets.windows(2).any(|bounds| bounds[1] - bounds[0] >= MIN_KEY_ROW_COUNT);
-        let (_, operand) = operands.into_iter().find(|operand| is_supported && operand.0 == side)?;
+        let filter = join.filter()?;
+        let (_, operand) =
+            bind_comparison(filter.expression(), filter)?.into_iter().find(|operand| operand.0 == side)?;
         Some((side, Self(operand)))
     }
 

@@ -5,6 +5,7 @@
 //! A partition that is still too large, because of a frequent key, is joined in several passes. No order is kept.
 
 mod build_side;
+mod comparison_bounds;
 mod existence;
 mod extremes;
 mod frequent_key;

@@ -19,6 +19,7 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_joi
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
+use super::comparison_bounds::ComparisonBounds;
 use super::existence::{ExistenceSearch, SearchPosition};
 use super::extremes::{ComparedOperand, ExtremeProbeRows};
 use super::nearest::{NearestHint, NearestSearch};
@@ -77,6 +78,12 @@ pub(super) fn join_in_memory(
             other => extreme_probe_rows = other.map(|(_, operand)| ExtremeProbeRows::new(operand, offsets)),
         }
     }
+    let comparison_bounds = match (join.filter(), &rows_by_key) {
+        (Some(filter), Some(RowsByKey::Repeated { offsets, row_indices })) if extreme_probe_rows.is_none() => {
+            ComparisonBounds::list_for_filter(filter, &build_rows, offsets, row_indices)?
+        }
+        _ => Vec::new(),
+    };
     let (rows_by_key, existence_search) = match rows_by_key {
         Some(RowsByKey::Repeated { offsets, row_indices }) if !emits_pairs => {
             (None, Some(ExistenceSearch::new(offsets, row_indices)))
@@ -88,6 +95,7 @@ pub(super) fn join_in_memory(
         existence_search,
         nearest_search,
         extreme_probe_rows,
+        comparison_bounds,
         are_build_rows_matched: vec![false; build_rows.num_rows()],
         are_keys_matched: vec![false; key_count],
         key_source: if input.has_probe_keys {
@@ -248,6 +256,7 @@ struct Prober {
     /// Replaces `rows_by_key` in a join that needs only the nearest pairs.
     nearest_search: Option<NearestSearch>,
     extreme_probe_rows: Option<ExtremeProbeRows>,
+    comparison_bounds: Vec<ComparisonBounds>,
     are_build_rows_matched: Vec<bool>,
     /// Replaces `are_build_rows_matched` if there is no filter.
     are_keys_matched: Vec<bool>,
@@ -284,6 +293,9 @@ impl Prober {
                 self.build_key_ids[*row_index - batch.num_rows()..*row_index].to_vec()
             }
         };
+        for bounds in &self.comparison_bounds {
+            bounds.skip_failing_rows(&batch, &mut key_ids)?;
+        }
         if let Some(rows) = &mut self.extreme_probe_rows {
             rows.defer_rows(&batch, &mut key_ids)?;
         }

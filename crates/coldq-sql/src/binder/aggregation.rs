@@ -13,6 +13,7 @@ use super::expression::remove_parentheses;
 use super::function_call::{BoundCall, find_marked_arguments};
 use super::grouping_keys::{KeyOrigin, is_name, normalize_spelling};
 use super::key_columns::KeyColumns;
+use super::redundant_aggregates::is_derived_key;
 use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::select_list::Position;
@@ -186,6 +187,12 @@ impl Scope<'_, '_> {
             let hint = self.items.iter().find(|item| item.value == *key).map_or("key", |item| &item.name);
             key_columns.0.push((key.expr.clone(), self.binder.define_column(key, hint, &mut definitions).expr));
         }
+        let derived_keys =
+            grouping.keys.iter().filter(|key| !grouping.has_several_sets() && is_derived_key(key, &grouping.keys));
+        let derived_exprs = derived_keys.map(|key| key.expr.clone()).collect_vec();
+        let (derived_definitions, definitions): (Vec<_>, Vec<_>) = definitions
+            .into_iter()
+            .partition(|definition: &Expr| derived_exprs.contains(&definition.clone().unalias()));
         input = plan::extend(input, definitions)?;
         let mut keys: Vec<Expr> = key_columns.0.iter().map(|(_, column)| column.clone()).collect();
         // 24 hours and 1 day are one group, for which either value may stand.
@@ -201,12 +208,14 @@ impl Scope<'_, '_> {
             interval_definitions.push(shortest.expr.alias_qualified(column.relation, column.name));
         }
         let signed_keys = self.restore_zero_signs(&keys, &grouping.keys)?;
+        keys.retain(|key| !key_columns.0.iter().any(|(expr, column)| column == key && derived_exprs.contains(expr)));
         let calls = self.aggregates.clone();
         for argument in calls.iter().flat_map(|(_, call)| call.arguments.iter().chain(&call.filter)) {
             input = self.prepare_input(input, argument, "an aggregate")?;
         }
         let input = plan::extend(input, length_definitions)?;
         let (calls, call_definitions) = self.count_values(calls, input.schema())?;
+        let (calls, sum_definitions) = self.share_offset_sums(calls, input.schema())?;
         let mut output = if grouping.sets.len() > 1 && !keys.is_empty() {
             let sets = grouping.sets.iter().map(|set| set.iter().map(|&index| keys[index].clone()).collect());
             let sets = Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect()));
@@ -220,7 +229,10 @@ impl Scope<'_, '_> {
             let sets = plan::create_numbers(&self.binder.create_column("set"), grouping.sets.len())?;
             output = plan::join(output, sets, JoinType::Inner, [])?;
         }
-        let output = plan::extend(output, [interval_definitions, call_definitions].concat())?;
+        let output = plan::extend(
+            output,
+            [interval_definitions, call_definitions, sum_definitions, derived_definitions].concat(),
+        )?;
         let mut output = self.plan_groupings(output, &key_columns)?;
         if !signed_keys.is_empty() {
             let columns = plan::list_columns(&output).into_iter();

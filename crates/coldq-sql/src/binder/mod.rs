@@ -32,6 +32,7 @@ mod plan;
 mod query;
 mod random;
 mod recursion;
+mod redundant_aggregates;
 mod row_comparison;
 mod row_order;
 mod running_window;
