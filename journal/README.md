@@ -6,6 +6,7 @@ Each note records one design decision: the problem, the options that were tried,
 ## Launch, scheduling and recovery
 
 - [Launch](launch.md)
+- [Tasks in waves](waves.md)
 - [Launch storms and the cost limit](launch-storms.md)
 - [Stragglers and lost workers](stragglers.md)
 - [Splitting a lagging task](task-splitting.md)
