@@ -10,6 +10,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Launch storms and the cost limit](launch-storms.md)
 - [Stragglers and lost workers](stragglers.md)
 - [Splitting a lagging task](task-splitting.md)
+- [Dividing any task on its own rate](task-division.md)
 - [A simulation that can judge a scheduler](scheduler-simulation.md)
 - [The tail of a large scan](tails.md)
 - [Widths from committed sizes](adaptive-execution.md)

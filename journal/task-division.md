@@ -1,0 +1,67 @@
+# Dividing any task on its own rate
+
+**Not merged.** The code is commit d7b43c86 on the branch `divide`, where all 156 simulation tests pass. It was not timed on real workers.
+
+**Problem.** On 480 cores, most slow queries waited for a few tasks while the cluster was idle. Only a scan that [lagged its peers](task-splitting.md) was
+divided. So 17 equal tasks of 13 s, a stage's only task, and every task that reads an exchange ran whole.
+
+## What a piece is
+
+| Option | Assessment |
+|---|---|
+| A range of one coordinate | A stopped scan's position does not convert to it exactly |
+| Boundaries that the executor proposes | A stalled attempt has no executor to ask |
+| **A path of up to four cuts,** each by rows, producers or partitions | Built. It depends only on the plan, so any process can compute any piece |
+
+| Option for consumers | Assessment |
+|---|---|
+| Producers write slices finer than tasks | Every query pays for smaller frames, and the last slice is still indivisible |
+| **A piece reads the covering slices, and recomputes each row's partition** | Built. The repeated read counts as setup, which limits the pieces |
+
+An elastic stage is right for any ranges, so it needs no declaration. The attempt samples up to 256 partitions, which gives 20 keys among 8,192
+partitions ranges of their own, and shows when one key dominates. Pieces return their inputs' statistics by producer, so that the merge counts each once.
+
+## The policy
+
+It reads no heartbeat. Work is CPU time or bytes, never waiting. `split_policy.rs` lists the three reasons. A slow worker recognizes itself: its compute
+thread is not parked, yet it neither runs nor waits for a core. It therefore need not wait for the median peer.
+
+## Figures
+
+All are **simulated**: `coldq-simulation measure-scenarios b- c-w f- g- asof-48`, `standard`, seeds 0 to 3, checked answers, at 5787e7ef and with this change on b02f623c.
+The second also has leases. The p95 is the worst run. The model [overrates splits](scheduler-simulation.md).
+
+| Scenario | p50 / p95 before | After | Helpers | Roofline |
+|---|---|---|---|---|
+| `b-long-tasks` | 16.96 / 18.44 | 6.71 / 8.00 | 0, 141 | 1.5 |
+| `g-start` | 4.30 / 4.34 | 2.23 / 2.52 | 0, 10 | 1.5 |
+| `f-short-tasks` | 3.27 / 3.65 | 3.24 / 3.48 | 0, 0 | 1.6 |
+| `asof-48`, where the first policy collapsed | 6.35 / 6.53 | 6.62 / 6.71 | 9, 9 | 4.8 |
+| `c-window-in-one-task`, whose stage is not elastic | 7.16 / 8.16 | 7.07 / 8.17 | 0, 1 | 1.1 |
+
+With `max_piece_count` 1, so with leases alone, those of `b-long-tasks`, `g-start` and `asof-48` were 17.00 / 18.46, 2.58 / 4.11 and 6.67 / 14.23 s.
+For `measure aggregate`, 500 tasks of 3 s went from 5.08 / 7.28 to 5.31 / 5.86 s (12 runs), and 32 of 2 s from 2.89 / 3.28 to **2.92 / 3.61 s** (100 runs).
+These figures precede two limits: work is a reason only among at most 128 running tasks, and a query whose stages each have one task is not divided, since its reported cost was 0.6 to 1.5 of the meter.
+
+An earlier version of this change, alone and without leases, gave 5.83 / 6.62, 2.41 / 3.00 and 6.55 / 6.61 s for the first, second and fourth rows.
+
+## What failed
+
+- **Permits were drawn after the decision.** `b-long-tasks` started 49 helpers and gained nothing: a race with one missing piece cannot be won. Permits now come first and
+  set the piece count, and a narrow query has 512 helpers.
+- **Dividing every long task** failed over 20 simulation tests, mostly of costs. Helpers write no heartbeat, so cost limits were passed up to four times, and reported costs were 0.6 to 1.6 of the meter.
+  Work is now a reason only above 1.5 times the planned duration, and under a cost limit of at least $0.10. That avoids the cases, but helpers are still not counted well.
+- **The rate ran until the latest sample.** With steps of 0.4 s it predicted far too much work. It now ends at the latest step.
+- **The time without progress** stands in for operators that report nothing. On a slow worker it counts from the peers' first commits. That did not help 256 workers that were all 50 times slower: they made 752 invocations before, and 787 after, of which 222 were helpers and 309 replacements.
+- **A worker with helpers never reported a stall.** If the helpers were cut off too, the query timed out. That exemption now expires.
+
+## Checks
+
+`COLDQ_POLICY='{"forces_division": true}'` divides every divisible task at a random time, and some pieces again. A quarter of the random queries and 600 fault schedules use it.
+The schedules now also check the result's order. The planner's tests run nested pieces of every kind.
+
+## Left
+
+- Not divisible: a stage that is not elastic and scans nothing, aligned inputs, cells of aggregates, of summarized windows and of pruned scans, and one key of an aggregate or window. A cell has eight subcells.
+- No operator reports to `WorkCounter` yet, so a blocking operator is divided only after about 1.5 s without progress.
+- A commit's upload is not overlapped, divided or shown in timelines, and readers fetch the same padding.
