@@ -4,10 +4,21 @@ from random import Random
 
 import pytest
 
-from differential.cases import CASES_PER_DATASET, RandomDataset
+from differential.cases import CASES_PER_DATASET, Case, RandomDataset
 from differential.queries import QueryGenerator
 from differential.random_run import FAILING_STATUSES, Summary, describe_outcome, run_dataset_cases, start_second_cloud
 from differential.tables import draw_domain
+
+# A case's number gives another statement whenever the generator gains a form.
+RUNNING_SUM_SQL = """
+SELECT id, sum(trunc(price)) FILTER (date IS NOT NULL) OVER latest AS total, dense_rank() OVER latest AS rank
+FROM quotes WINDOW latest AS (PARTITION BY note ORDER BY ts DESC NULLS FIRST)"""
+REMOVED_BRANCH_SQL = """
+WITH latest AS (
+    SELECT id, symbol FROM quotes WHERE (ts + INTERVAL '1 MICROSECOND') - ts < INTERVAL '1 MICROSECOND'
+    QUALIFY row_number() OVER (PARTITION BY ratio ORDER BY id) < 2 ORDER BY id LIMIT 100 OFFSET 7
+)
+SELECT id, symbol FROM latest WHERE id + -2 < -6 UNION ALL SELECT id, note FROM quotes"""
 
 
 @pytest.mark.parametrize("dataset_index", range(8))
@@ -24,15 +35,18 @@ def test_random_queries_match_reference(cloud, tmp_path, dataset_index):
 
 
 @pytest.mark.parametrize(
-    ("case_number", "expected_status"),
+    ("dataset_index", "sql", "expected_status"),
     [
-        pytest.param(9_200_996, "equal", id="running_sum_of_whole_decimals"),
-        pytest.param(9_207_738, "optimizer_dependent", id="infinite_timestamps_in_a_branch_that_duckdb_removes"),
+        pytest.param(184_019, RUNNING_SUM_SQL, "equal", id="running_sum_of_whole_decimals"),
+        pytest.param(
+            184_154, REMOVED_BRANCH_SQL, "optimizer_dependent", id="infinite_timestamps_in_a_branch_that_duckdb_removes"
+        ),
     ],
 )
-def test_case_of_a_long_run_has_its_status(cloud, tmp_path, case_number, expected_status):
-    dataset = RandomDataset(cloud, cloud, case_number // CASES_PER_DATASET, tmp_path)
-    assert dataset.run_case(case_number, is_explained=False).status == expected_status
+def test_case_of_a_long_run_has_its_status(cloud, tmp_path, dataset_index, sql, expected_status):
+    dataset = RandomDataset(cloud, cloud, dataset_index, tmp_path)
+    case = Case(0, sql, ("--workers", "3"), "UTC", subqueries=(), second_options=None, has_reference=True)
+    assert dataset.check_case(case, dataset.reference.run_query(sql)).status == expected_status
 
 
 def test_seed_determines_query():

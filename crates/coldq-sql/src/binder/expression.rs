@@ -277,6 +277,9 @@ impl Scope<'_, '_> {
                 [value] => resolver.test_membership(value, &self.bind_all(list)?, *negated)?,
                 row => {
                     let mut rows = list.iter().map(|candidate| self.bind_row(candidate)).collect::<Result<Vec<_>>>()?;
+                    self.check_text_fields(
+                        &[row].into_iter().chain(rows.iter().map(Vec::as_slice)).collect::<Vec<_>>(),
+                    )?;
                     for (index, field) in row.iter().enumerate() {
                         resolver.unify_bounds(field, rows.iter_mut().filter_map(|row| row.get_mut(index)).collect())?;
                     }
@@ -420,6 +423,9 @@ impl Scope<'_, '_> {
 
     fn bind_comparison(&mut self, left: &ast::Expr, operator: Operator, right: &ast::Expr) -> Result<Typed> {
         let (left, right) = (self.bind_row(left)?, self.bind_row(right)?);
+        if matches!(operator, Operator::Eq | Operator::NotEq | Operator::IsDistinctFrom | Operator::IsNotDistinctFrom) {
+            self.check_text_fields(&[&left, &right])?;
+        }
         self.compare_tuples(&left, operator, &right).map(Typed::from_predicate)
     }
 

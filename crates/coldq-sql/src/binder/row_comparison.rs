@@ -1,7 +1,7 @@
 //! Comparisons of rows such as `(a, b) < (c, d)`, in lexicographic order.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, Operator};
 use itertools::Itertools;
 
@@ -44,6 +44,34 @@ impl Scope<'_, '_> {
             return self.compare_rows(left, operator, right);
         }
         compare_fields(left, operator, right, &|left, operator, right| self.compare_nulls_last(left, operator, right))
+    }
+
+    /// DuckDB tests the equality of a tuple field as text if one of its values is text, so `(3, 1) = ('03', 1)` is
+    /// false. Refuses `tuples` unless comparing the converted values, by which scans prune, gives the same result.
+    pub fn check_text_fields(&self, tuples: &[&[Typed]]) -> Result<()> {
+        let field_count = tuples.first().map(|tuple| tuple.len()).filter(|&count| count > 1);
+        for index in 0..field_count.unwrap_or(0) {
+            let values = tuples.iter().filter_map(|tuple| tuple.get(index)).filter(|value| !value.is_constant_null());
+            let (texts, others): (Vec<_>, Vec<_>) = values.partition(|value| value.data_type.is_string());
+            let Some(data_type) = others.first().map(|value| &value.data_type) else { continue };
+            let has_one_text_form = !data_type.is_floating()
+                && others.iter().all(|value| {
+                    value.data_type == *data_type || (value.data_type.is_integer() && data_type.is_integer())
+                });
+            let is_canonical = |text: &Typed| {
+                let printed =
+                    self.resolver.cast(text, data_type).and_then(|value| self.resolver.cast(&value, &text.data_type));
+                text.is_constant() && printed.is_ok_and(|printed| printed.expr.as_literal() == text.expr.as_literal())
+            };
+            if !texts.iter().all(|text| has_one_text_form && is_canonical(text)) {
+                return not_impl_err!(
+                    "text beside another type in field {} of compared tuples, which can compare as text or as values; \
+                     cast the field's values to one type",
+                    index + 1
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Binds `row IN (tuples)` as one hash lookup, after a list for each field by which scans prune. Returns `None`
