@@ -7,3 +7,7 @@ That invalidates an ordinary part, but a promoted one has no sources to return t
 
 **Fix.** The refresh fails, and names the column and a retired file. A part's sources may have different directories, and its rows do not say which
 source they came from, so the value cannot be restored in general. `tests/tables/test_missing_sources.py` follows the error's advice.
+
+**Regression.** The check also failed the first refresh of catalogs of format 2, whose copies may lack such values. Those columns are already refused until
+`table accept-values`, so the conversion now records their directories as partitions of the part. Skipping every part that has a column of that name would not have sufficed:
+format 2 could omit the column altogether.

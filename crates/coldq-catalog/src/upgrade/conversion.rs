@@ -17,14 +17,17 @@ use super::misread_columns::Format2History;
 use super::records::{DeletedOriginals, RestoredOriginals};
 use super::writes::LegacyWrite;
 use super::{Origin, UpgradeState};
+use crate::columns::hive::infer_partitions;
 use crate::encoding::decode_record;
 use crate::footers::value_traits::ValueTrait;
 use crate::tables::state::{
-    FileStatistics, Part, PromotedPart, RememberedFile, RememberedFiles, TableState, mark_hugeints,
+    ColumnInterpretation, FileStatistics, Part, PromotedPart, RememberedFile, RememberedFiles, TableState,
+    mark_hugeints,
 };
 use crate::tables::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, TableBuilder};
 use crate::{
-    Catalog, CatalogError, DataFile, FileIndex, Granularity, IndexedFile, Result, TableFiles, TableOrder, TableRecord,
+    Catalog, CatalogError, DataFile, FileIndex, Granularity, IndexedFile, Result, TableColumn, TableFiles, TableOrder,
+    TableRecord,
 };
 
 impl Catalog {
@@ -77,10 +80,11 @@ impl Catalog {
                 let column = &mut state.columns[index];
                 column.is_partition |= !misread_columns.contains_key(&column.name.to_ascii_lowercase());
             }
-            let Some(part) = write.describe_part(&scan_list[write.file_range.clone()])? else {
+            let Some(mut part) = write.describe_part(&scan_list[write.file_range.clone()])? else {
                 upgrade.keep_written_values(record, &history, misread_columns);
                 continue;
             };
+            part.columns = write.interpret_refused_directories(&misread_columns);
             // Format 2 did not record which deletions it had seen.
             let is_unrecorded = origin.listing_format == 2 && write.has_format_2_copy();
             let has_deleted_original =
@@ -191,9 +195,8 @@ impl Catalog {
         state: &TableState,
         restored_originals: &RestoredOriginals,
     ) -> Result<Vec<RememberedFiles>> {
-        let has_range = |column: &crate::TableColumn| {
-            state.promoted_parts.iter().any(|part| column.has_remembered_range(&part.order))
-        };
+        let has_range =
+            |column: &TableColumn| state.promoted_parts.iter().any(|part| column.has_remembered_range(&part.order));
         let column_indices = state.columns.iter().positions(has_range).collect_vec();
         let columns = column_indices.iter().map(|&index| state.columns[index].clone()).collect();
         let statistics =
@@ -229,14 +232,18 @@ fn promote_part(Part { files, sources, order, columns }: Part) -> PromotedPart {
     PromotedPart { file_keys, position_key, sources, order, columns }
 }
 
-/// Every part but those at `outdated_indices` has the values that its sources give the current columns.
+/// Adds the current columns to those of each part. Every part but those at `outdated_indices` has the values that its
+/// sources give them.
 fn set_interpretations(state: &mut TableState, original_layouts: &[Bytes], outdated_indices: &[usize]) -> Result<()> {
     let layouts = state.base_files.iter().map(|indexed| &indexed.layout).chain(original_layouts).unique().cloned();
     let files = layouts.map(|layout| IndexedFile { file: DataFile::default(), layout, index: IndexSource::Footer });
     let described = TableState { columns: state.columns.clone(), base_files: files.collect(), ..TableState::default() };
     let columns = described.interpret_columns()?;
-    state.promoted_parts.iter_mut().for_each(|part| part.columns.clone_from(&columns));
-    state.parts.iter_mut().for_each(|part| part.columns.clone_from(&columns));
+    let promoted_columns = state.promoted_parts.iter_mut().map(|part| &mut part.columns);
+    for part_columns in promoted_columns.chain(state.parts.iter_mut().map(|part| &mut part.columns)) {
+        let all_columns = part_columns.iter().chain(&columns).cloned();
+        *part_columns = all_columns.unique_by(|old| old.column.name.to_ascii_lowercase()).collect();
+    }
     for &index in outdated_indices {
         state.parts[index].columns.iter_mut().for_each(|column| column.reader_revision = 0);
     }
@@ -261,6 +268,20 @@ impl LegacyWrite {
         };
         sources.iter_mut().filter(|_| self.has_format_2_copy()).for_each(|indexed| indexed.file.size = UNKNOWN_SIZE);
         Ok(Some(Part { files: files.to_vec(), sources, order, columns: Vec::new() }))
+    }
+
+    /// Describes as partitions the `name=value` directories of the originals whose values the copy may lack. Their
+    /// columns are refused until the user accepts them, so they need not also fail the refresh that makes them partitions.
+    fn interpret_refused_directories(&self, misread_columns: &super::Refusals) -> Vec<ColumnInterpretation> {
+        let keys = self.record.replaced_files.keys().filter(|_| self.has_format_2_copy()).map(String::as_str);
+        (infer_partitions(keys).into_iter())
+            .filter(|partition| misread_columns.contains_key(&partition.name.to_ascii_lowercase()))
+            .map(|partition| TableColumn {
+                is_partition: true,
+                ..TableColumn::new(partition.name, partition.data_type)
+            })
+            .map(|column| ColumnInterpretation::new(column, Vec::new()))
+            .collect()
     }
 
     /// Format 2 recorded only the keys and ETags of the originals, so each is described like the copy's `files`.

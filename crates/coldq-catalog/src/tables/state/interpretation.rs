@@ -26,6 +26,12 @@ pub(crate) struct ColumnInterpretation {
 }
 
 impl ColumnInterpretation {
+    /// Describes how the present reader gives `column` its values.
+    pub fn new(column: TableColumn, substituted_leaf_indices: Vec<u32>) -> Self {
+        let column = TableColumn { distinct_count_hint: None, ..column };
+        Self { column, substituted_leaf_indices, reader_revision: READER_REVISION }
+    }
+
     /// Returns true if converting a value of this column to `other` gives what reading its source as `other` gives.
     fn is_exactly_convertible(&self, other: &Self) -> bool {
         let (old_type, new_type) = (&self.column.data_type, &other.column.data_type);
@@ -55,11 +61,7 @@ impl TableState {
                     && is_substitute(&leaf_type)
                     && stored_leaves.iter().any(|leaf| is_uuid(leaf) || is_zoned_time(leaf))
             });
-            ColumnInterpretation {
-                column: TableColumn { distinct_count_hint: None, ..column.clone() },
-                substituted_leaf_indices: indices.map(|index| index as u32).collect(),
-                reader_revision: READER_REVISION,
-            }
+            ColumnInterpretation::new(column.clone(), indices.map(|index| index as u32).collect())
         };
         Ok(self.columns.iter().map(interpret_column).collect())
     }
