@@ -30,6 +30,9 @@ class Job:
     """`None` leaves the choice to the planner."""
     replacement_sql: str | None = None
     """Runs instead of `query.sql`, and has the same answer."""
+    arguments: Sequence[Argument] = ()
+    is_metered: bool = True
+    """Among 1,000 machines, reading the stand-ins' counters takes seconds, and some node never answers."""
 
 
 @dataclass
@@ -92,14 +95,14 @@ def measure_jobs(
 def measure_job(job: Job, log: RunLog, timeout_seconds: int, is_alone: bool) -> Run:
     """The stand-ins cannot tell concurrent queries apart, so only a query that `is_alone` is metered by them."""
     run, result = Run(job.query, job.layout, time.time(), binary=str(job.cloud.binary_path)), None
-    width_arguments: list[Argument] = [] if job.worker_count is None else ["--workers", job.worker_count]
+    arguments = list(job.arguments)
+    if job.worker_count is not None:
+        arguments += ["--workers", job.worker_count]
     timeline_path = log.directory / "timelines" / f"{job.query.name}-{job.layout}-{run.start_unix_seconds:.3f}.html"
     timeline_path.parent.mkdir(parents=True, exist_ok=True)
-    sql, meter = job.replacement_sql or job.query.sql, Meter(job.cloud) if is_alone else None
+    sql, meter = job.replacement_sql or job.query.sql, Meter(job.cloud) if is_alone and job.is_metered else None
     try:
-        outcome = job.cloud.run_query(
-            sql, *width_arguments, "--timeline", timeline_path, timeout_seconds=timeout_seconds
-        )
+        outcome = job.cloud.run_query(sql, *arguments, "--timeline", timeline_path, timeout_seconds=timeout_seconds)
     except (CommandError, TimeoutExpired) as error:
         run.error = str(error)
     else:
@@ -109,9 +112,10 @@ def measure_job(job: Job, log: RunLog, timeout_seconds: int, is_alone: bool) -> 
         run.statistics = {**outcome.statistics, "attempts": []}
     if meter is not None:
         run.figures |= meter.read_figures()
+    if is_alone:
         start = time.monotonic()
         with suppress(CommandError, TimeoutExpired):
-            job.cloud.estimate_query(sql, *width_arguments, "--timeout", f"{timeout_seconds}s")
+            job.cloud.estimate_query(sql, *arguments, "--timeout", f"{timeout_seconds}s")
             run.figures["planning_s"] = time.monotonic() - start
     log.append_run(run, result)
     return run

@@ -21,6 +21,7 @@ from typing import Any
 
 from pyarrow import parquet, types
 
+from benchmarks.archive.queries import ALL_CLASSES
 from benchmarks.loading import generate_files
 from benchmarks.queries import HELD_OUT_CLASS, Query
 from benchmarks.workload import Workload
@@ -47,7 +48,7 @@ SELECTIVE_QUERY_NAMES = {
     *("order_flow_regression", "quotes_around_largest_trades", "rolling_median_outliers", "run_up_before_blocks"),
     *("closing_quotes", "volume_bars", "watchlist_spreads"),
 }
-UNMODELLED_CLASSES = {HELD_OUT_CLASS, "archive", "large_scan", "optimized", "tpch"}
+UNMODELLED_CLASSES = {HELD_OUT_CLASS, *ALL_CLASSES, "archive", "large_scan", "optimize", "tpch"}
 
 
 @dataclass(frozen=True)

@@ -9,10 +9,13 @@ from pyarrow import compute, parquet
 
 from benchmarks import suite
 from benchmarks.answers import compute_partials
+from benchmarks.archive.queries import ALL_CLASSES
+from benchmarks.archive.samples import check_sample
 from benchmarks.measurement import Run, RunLog
 from benchmarks.metering import load_profile
 from benchmarks.queries import CONCATENATION_SQL, Query
 from benchmarks.roofline import MachineLimits, Roofline
+from benchmarks.workload import Workload
 from harness.comparison import assert_tables_equal
 from harness.reference import find_ordered_columns
 
@@ -45,12 +48,30 @@ def check_sampled_runs(log: RunLog, partials: Mapping[Query, pa.Table], symbols:
     return runs
 
 
-def run_command(options: Namespace) -> bool:
-    workload, log = suite.create_workload(options), RunLog(options.runs_directory)
+def check_long_span_runs(options: Namespace, workload: Workload, log: RunLog) -> list[Run]:
+    runs = log.read_runs()
+    for run in (run for run in runs if run.error is None):
+        result, run.is_checked = parquet.ParquetFile(log.get_result_path(run)).read(), True
+        try:
+            check_sample(run.query, result, workload, options.shard_count, options.directory / "samples")
+        except AssertionError as error:
+            run.error = f"differs from the sample: {error}"
+        print(f"{run.query.name}: {run.error or 'equals the sample'}", flush=True)
+    return runs
+
+
+def check_symbol_runs(options: Namespace, workload: Workload, log: RunLog) -> list[Run]:
     queries = list(dict.fromkeys(run.query for run in log.read_runs() if run.query.merge_sql == CONCATENATION_SQL))
     partials = dict(compute_partials(options.directory, workload, (options.shard_index, options.shard_count), queries))
     symbols = workload.list_symbols(options.layouts[0])[options.shard_index :: options.shard_count]
     runs = check_sampled_runs(log, partials, symbols)
     print(f"{sum(run.figures.get('sampled_rows', 0) > 0 for run in runs)} of {len(runs)} runs have rows in the sample")
+    return runs
+
+
+def run_command(options: Namespace) -> bool:
+    workload, log = suite.create_workload(options), RunLog(options.runs_directory)
+    is_long_span = log.read_runs()[0].query.query_class in ALL_CLASSES
+    runs = (check_long_span_runs if is_long_span else check_symbol_runs)(options, workload, log)
     roofline = Roofline(workload, load_profile(options.profile), options.cores, MachineLimits())
     return suite.publish_report(options, runs, roofline, log.directory / "report.json")

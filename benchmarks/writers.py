@@ -68,11 +68,6 @@ WRITERS: dict[str, Callable[[Path, Path, date | None, Path], None]] = {
 LAYOUTS = (*ROW_ORDERS, *(f"{row_order}-{writer}" for writer in WRITERS for row_order in ROW_ORDERS))
 
 
-def get_day_pattern(layout: str, day: date) -> str:
-    """Returns the pattern of one day's files, relative to a table's directory."""
-    return f"date={day}/*.parquet" if layout == get_row_order(layout) else f"**/{day}-*.parquet"
-
-
 def rewrite_file(layout: str, directory: Path, path: Path, symbols_path: Path) -> str:
     """Converts the generated file at `path` in place. Returns its name in `layout`, relative to `directory`."""
     row_order, _, writer = layout.partition("-")

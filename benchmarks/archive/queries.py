@@ -8,7 +8,8 @@ from benchmarks.queries import Query
 from benchmarks.workload import draw_parameters
 
 OPEN_CLASS = "long_span"
-ALL_CLASSES = (OPEN_CLASS, "long_span_held_out")
+LARGE_CLASS = "long_span_large"
+ALL_CLASSES = (OPEN_CLASS, "long_span_held_out", LARGE_CLASS)
 SPAN_DAY_COUNTS = {"month": 21, "quarter": 63, "half_year": 126, "year": 252}
 UNIVERSE_SIZES = (3, 50, 500)
 LIQUID_SYMBOL_COUNT = 3000

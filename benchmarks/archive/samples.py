@@ -18,6 +18,8 @@ from harness.reference import Reference, find_ordered_columns
 
 SAMPLE_COLUMNS_PATTERN = re.compile(r"^-- sample by: (date|symbol|date, symbol)$", re.MULTILINE)
 SAMPLED_DAY_COUNT = 3
+# Bounds the mean size of a sample of all days.
+MAX_DAILY_QUOTE_COUNT = 200_000
 
 
 @dataclass(frozen=True)
@@ -42,16 +44,23 @@ def draw_sample(query: Query, result: pa.Table, workload: Workload, shard_count:
         raise AssertionError(f"the result of query {query.name} has row_count=0")
     generator, columns = Random(f"{workload.seed}/{query.name}/sample"), list_sample_columns(query)
     [row] = result.select(columns).slice(generator.randrange(result.num_rows), 1).to_pylist()
-    days = None
-    if "date" in columns:
-        days = sorted({row["date"], *generator.sample(workload.list_days(), SAMPLED_DAY_COUNT - 1)})
+    days = workload.list_days()
+    # All ticks of one real day take 10 minutes of CPU time to generate.
     if "symbol" not in columns:
-        return Sample(days, 0, 1)
-    return Sample(days, workload.tickers.index(row["symbol"]) % shard_count, shard_count)
+        return Sample([compute.max(result["date"]).as_py()], 0, 1)
+    shard_index = workload.tickers.index(row["symbol"])
+    if "date" not in columns:
+        shard_count = max(shard_count, workload.quotes_per_day // MAX_DAILY_QUOTE_COUNT)
+        return Sample(None, shard_index % shard_count, shard_count)
+    days = days[days.index(compute.min(result["date"]).as_py()) :]
+    sampled_days = {row["date"], *generator.choices(days, k=SAMPLED_DAY_COUNT - 1)}
+    return Sample(sorted(sampled_days), shard_index % shard_count, shard_count)
 
 
 def generate_sample(sample: Sample, workload: Workload, directory: Path) -> Mapping[str, Path]:
+    """Reuses the files of an equal sample under `directory`."""
     shard = f"{sample.shard_index}/{sample.shard_count}"
+    directory /= "_".join(map(str, [workload.name, sample.shard_index, sample.shard_count, *(sample.days or [])]))
     for part in [workload] if sample.days is None else map(workload.select_day, sample.days):
         for arguments in part.list_generate_arguments("sorted"):
             table_directories = generate_ticks(directory, *arguments, "--symbol-shard", shard)
@@ -59,7 +68,7 @@ def generate_sample(sample: Sample, workload: Workload, directory: Path) -> Mapp
 
 
 def check_sample(query: Query, result: pa.Table, workload: Workload, shard_count: int, directory: Path) -> None:
-    """Generates a sample's ticks in the empty `directory`, and raises `AssertionError` unless DuckDB agrees on them."""
+    """Generates a sample's ticks under `directory`, and raises `AssertionError` unless DuckDB agrees on them."""
     sample = draw_sample(query, result, workload, shard_count)
     expected = Reference(generate_sample(sample, workload, directory)).run_query(query.sql)
     values = {"date": sample.days, "symbol": workload.tickers[sample.shard_index :: sample.shard_count]}

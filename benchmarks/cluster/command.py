@@ -35,6 +35,9 @@ def collect_reports(machine: ClusterMachine) -> None:
     roofline = Roofline(machine.workload, load_profile(options.profile), options.cores, limits.read_limits(machine))
     failed_names = []
     for path in sorted(options.directory.glob(f"runs/{options.label}-*/runs.jsonl")):
+        # `check-sample` checks these.
+        if path.parent.name.endswith("-long-span"):
+            continue
         print(f"\n{path.parent.name}")
         is_scale_phase = path.parent.name.endswith(("-scale", "-scale-analysts", "-archive"))
         runs = check_runs(RunLog(path.parent), partial(get_answer, is_scale_phase=is_scale_phase))
@@ -62,12 +65,12 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "merge-reference": reference.merge_answers,
     "load-tpch": tpch.load_tpch,
     "tpch": tpch.measure_tpch,
-    "scale-load": scale.load_days,
-    "scale": scale.measure_scale,
-    "scale-analysts": scale.measure_analysts,
     "load-archive": scale.load_archive,
     "archive-reference": scale.store_archive_reference,
-    "archive": scale.measure_archive,
+    "long-span": scale.measure_long_span,
+    "scale": partial(scale.measure_definitions, "scale"),
+    "scale-analysts": scale.measure_analysts,
+    "archive": partial(scale.measure_definitions, "archive"),
     "collect": collect_reports,
     "compare-trino": trino.compare_trino,
     "stop": ClusterMachine.stop_nodes,
@@ -96,7 +99,8 @@ def add_options(parser: ArgumentParser) -> None:
     add("--launch-queries", nargs="+", default=["effective_spread"], metavar="PATTERN", help="for the phase `launch`")
     add("--launch-runs", type=int, default=1, help="runs of each of those (default: %(default)s)")
     add("--tpch-scale-factor", type=float, default=1000, help="default: %(default)s")
-    add("--archive-days", type=int, default=545, help="days after `load-archive` (default: %(default)s)")
+    add("--long-span-queries", nargs="+", default=["long_span"], metavar="PATTERN", help="for the phase `long-span`")
+    add("--max-cost", metavar="DOLLARS", help="of each query of `long-span`, `scale` and `archive` (default: coldq's)")
     add("--wide-workers", type=int, default=2000, help="workers of the wide queries of `scale` (default: %(default)s)")
     add("--probe-seconds", type=float, default=8, help="duration of each probe of `limits` (default: %(default)s)")
     trino.add_options(parser)

@@ -1,18 +1,14 @@
-"""The phase that times `coldq table optimize` on the last day, and then queries the sorted copies."""
+"""The phase that times `coldq table optimize` on all days, and the same queries before and after it."""
 
 import time
 from dataclasses import replace
 
+from benchmarks import suite
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.cluster.ticks import create_run_log
 from benchmarks.measurement import Job, measure_jobs
-from benchmarks.metering import Meter
-from benchmarks.queries import load_queries
 from benchmarks.report import write_json
-from benchmarks.writers import get_day_pattern
-
-# These read only the last day. The joins' answers depend on the order of ties.
-QUERY_NAMES = ("symbol_trades_with_quotes", "effective_spread")
+from harness.dataset import TICK_TABLE_NAMES
 
 
 def measure_optimize(machine: ClusterMachine) -> None:
@@ -21,17 +17,21 @@ def measure_optimize(machine: ClusterMachine) -> None:
     if not machine.is_client:
         return
     cloud = replace(machine.cloud, binary_path=options.binaries[-1]).with_catalog(f"catalogs/{options.label}-optimize")
-    url, pattern = workload.get_url(cloud.bucket, layout), get_day_pattern(layout, workload.list_days()[-1])
-    urls = {name: f"{url}/{name}/{pattern}" for name in ("quotes", "trades")}
-    cloud.add_tables(urls)
+    cloud.add_tables({name: f"{workload.get_url(cloud.bucket, layout)}/{name}/" for name in TICK_TABLE_NAMES})
     log, report = create_run_log(machine, "optimize"), {}
-    for name in urls:
-        meter, start = Meter(cloud), time.monotonic()
-        arguments = ["--partition-by", "date", "--sort-by", "symbol,ts", "--timeout", f"{options.timeout}s"]
-        summary = cloud.run_command("table", "optimize", name, *arguments).stderr
-        report[name] = {"seconds": time.monotonic() - start, **meter.read_figures(), "summary": summary}
+    queries = [replace(query, query_class="optimize") for query in suite.draw_queries(options, workload, 0, layout)]
+
+    def measure_queries(layout_name: str) -> None:
+        jobs = [Job(query, layout_name, cloud, None, is_metered=False) for query in queries]
+        measure_jobs(jobs * options.runs, log, 1, options.timeout, options.phase_timeout)
+
+    measure_queries(layout)
+    for name in ("quotes", "trades"):
+        start = time.monotonic()
+        summary = cloud.run_command(
+            "table", "optimize", name, "--partition-by", "date", "--sort-by", "symbol,ts"
+        ).stderr
+        report[name] = {"seconds": time.monotonic() - start, "summary": summary}
         print(name, report[name], flush=True)
         write_json(log.directory / "optimize.json", report)
-    queries = workload.bind_queries(load_queries(QUERY_NAMES), 0, layout)
-    jobs = [Job(replace(query, query_class="optimized"), layout, cloud, None) for query in queries]
-    measure_jobs(jobs, log, 1, options.timeout)
+    measure_queries(f"{layout}+optimize")

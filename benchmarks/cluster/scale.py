@@ -1,13 +1,15 @@
-"""The phases of the run at the largest scale: weeks of full-size days, then an archive that fills the disks.
+"""The phases of the run at the largest scale, on an archive of full-size days that fills the disks.
 
 No phase depends on a particular worker machine, because among 1,000 some are always slow or cut off.
 """
 
 import math
 import time
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
+from benchmarks.archive.queries import ALL_CLASSES, bind_query
 from benchmarks.cluster import scale_reference
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.cluster.scale_queries import (
@@ -21,9 +23,8 @@ from benchmarks.cluster.ticks import create_run_log, measure_rounds
 from benchmarks.cluster.work_queue import WorkQueue
 from benchmarks.loading import run_generator
 from benchmarks.measurement import Job, measure_jobs
-from benchmarks.report import write_json
+from benchmarks.queries import Query, load_queries
 from benchmarks.workload import Workload
-from harness.cloud import Cloud
 
 # Three files, or 7 s of one core.
 QUOTES_PER_LOAD_ITEM = 24_000_000
@@ -35,7 +36,8 @@ def count_daily_load_items(workload: Workload) -> int:
     return math.ceil(workload.quotes_per_day / QUOTES_PER_LOAD_ITEM)
 
 
-def create_load_queue(machine: ClusterMachine, name: str, day_indexes: range) -> WorkQueue:
+def create_load_queue(machine: ClusterMachine) -> WorkQueue:
+    """The latest day comes first."""
     workload, item_count = machine.workload, count_daily_load_items(machine.workload)
 
     def load_files(day_index: int, shard_index: int) -> None:
@@ -43,72 +45,42 @@ def create_load_queue(machine: ClusterMachine, name: str, day_indexes: range) ->
         url = workload.get_url(machine.cloud.bucket, LAYOUT)
         run_generator(machine.cloud, url, *arguments, "--shard", f"{shard_index}/{item_count}")
 
+    day_indexes = reversed(range(workload.day_count))
     items = [partial(load_files, day_index, index) for day_index in day_indexes for index in range(item_count)]
-    return WorkQueue(machine, name, items, machine.worker_hosts, min_overdue_seconds=30)
-
-
-def load_days(machine: ClusterMachine) -> None:
-    day_count, timeout_seconds = machine.workload.day_count, machine.options.phase_timeout
-    queue = create_load_queue(machine, "load", range(day_count))
-    queue.run_items(LOAD_THREAD_COUNT)
-    if machine.is_client:
-        loaded_count = queue.wait_for_items(time.monotonic() + timeout_seconds) // count_daily_load_items(
-            machine.workload
-        )
-        if loaded_count < day_count:
-            raise TimeoutError(f"{loaded_count} of {day_count} days were loaded in --phase-timeout {timeout_seconds}")
-
-
-def measure_queries(machine: ClusterMachine, workload: Workload, query_class: str, cloud: Cloud) -> None:
-    options = machine.options
-    wide_names = {name for name, definition in DEFINITIONS[query_class].items() if definition.get("is_wide")}
-    jobs = [
-        Job(query, LAYOUT, cloud, options.wide_workers if get_definition_name(query) in wide_names else None)
-        for query in list_queries(workload, query_class)
-    ]
-    measure_jobs(jobs * options.runs, create_run_log(machine, query_class), 1, options.timeout, options.phase_timeout)
-
-
-def measure_scale(machine: ClusterMachine) -> None:
-    if machine.is_client:
-        measure_queries(machine, machine.workload, "scale", machine.workload.select_catalog(machine.cloud, LAYOUT))
-
-
-def measure_analysts(machine: ClusterMachine) -> None:
-    measure_rounds(machine, "scale-analysts", draw_analyst_queries, machine.options.analysts)
+    return WorkQueue(machine, "load-archive", items, machine.worker_hosts, min_overdue_seconds=30)
 
 
 def get_archive_record_key(machine: ClusterMachine) -> str:
-    """That object holds the number of complete days."""
+    """That object holds the number of latest days that are complete."""
     return f"archives/{machine.workload.name}"
 
 
 def read_archive_workload(machine: ClusterMachine) -> Workload:
-    return replace(machine.workload, day_count=machine.read_json_object(get_archive_record_key(machine)))
+    day_count = machine.read_json_object(get_archive_record_key(machine))
+    return replace(machine.workload, day_count=day_count, skipped_day_count=machine.workload.day_count - day_count)
 
 
 def load_archive(machine: ClusterMachine) -> None:
-    """Computes the reference of the earlier phases, and adds later days until the client's --phase-timeout.
+    """Computes the answers of `scale` and `scale-analysts`, and loads days until the client's --phase-timeout.
 
-    Both are bound by CPU time, so the load fills the machines that the longest reference items would leave idle. The
-    catalog of the earlier phases keeps its version, without the new days.
+    Both are bound by CPU time, so the load fills the machines that the longest reference items would leave idle.
     """
     options, workload = machine.options, machine.workload
-    if options.archive_days < workload.day_count or workload.earlier_day_fraction != 1:
-        raise ValueError("the archive needs --archive-days of at least --days, and --earlier-day-fraction 1")
+    if workload.earlier_day_fraction != 1:
+        raise ValueError(f"--earlier-day-fraction is {workload.earlier_day_fraction}, expected 1 for the archive")
     deadline = time.monotonic() + options.phase_timeout
-    reference_queues = scale_reference.create_daily_queues(machine)
-    load_queue = create_load_queue(machine, "load-archive", range(workload.day_count, options.archive_days))
+    reference_queues, load_queue = scale_reference.create_daily_queues(machine), create_load_queue(machine)
     for queue in reference_queues:
         queue.run_items(waits_for_others=False)
     load_queue.run_items(LOAD_THREAD_COUNT)
     for queue in reference_queues:
         queue.run_items()
     if machine.is_client:
-        added_day_count = load_queue.wait_for_items(deadline) // count_daily_load_items(workload)
-        machine.write_json_object(get_archive_record_key(machine), workload.day_count + added_day_count)
+        day_count = load_queue.wait_for_items(deadline) // count_daily_load_items(workload)
+        machine.write_json_object(get_archive_record_key(machine), day_count)
+        print(f"{day_count} of {workload.day_count} days are complete", flush=True)
         for queue in reference_queues:
-            queue.wait_for_items(deadline)
+            queue.wait_for_items(time.monotonic())
 
 
 def store_archive_reference(machine: ClusterMachine) -> None:
@@ -118,14 +90,32 @@ def store_archive_reference(machine: ClusterMachine) -> None:
         queue.wait_for_items(time.monotonic() + machine.options.phase_timeout)
 
 
-def measure_archive(machine: ClusterMachine) -> None:
-    if not machine.is_client:
-        return
-    options, workload = machine.options, read_archive_workload(machine)
-    cloud = machine.cloud.with_catalog(f"catalogs/archive-{options.label}-{workload.name}")
-    url, start = machine.workload.get_url(cloud.bucket, LAYOUT), time.monotonic()
-    cloud.add_tables({table: f"{url}/{table}/" for table in ("quotes", "trades")})
-    figures = {"index_seconds": time.monotonic() - start, "day_count": workload.day_count}
-    write_json(options.directory / f"{options.label}-archive.json", figures)
-    print(figures, cloud.run_command("table", "list").stdout, sep="\n", flush=True)
-    measure_queries(machine, workload, "archive", cloud)
+def measure_queries(machine: ClusterMachine, name: str, queries: Sequence[Query]) -> None:
+    options, cloud = machine.options, machine.workload.select_catalog(machine.cloud, LAYOUT)
+
+    def create_job(query: Query) -> Job:
+        is_wide = DEFINITIONS.get(query.query_class, {}).get(get_definition_name(query), {}).get("is_wide")
+        arguments = ["--max-cost", options.max_cost] if options.max_cost else []
+        return Job(query, LAYOUT, cloud, options.wide_workers if is_wide else None, None, arguments, is_metered=False)
+
+    jobs = list(map(create_job, queries)) * options.runs
+    measure_jobs(jobs, create_run_log(machine, name), 1, options.timeout, options.phase_timeout)
+
+
+def measure_definitions(query_class: str, machine: ClusterMachine) -> None:
+    """Times the queries of that class of scale.toml."""
+    if machine.is_client:
+        measure_queries(machine, query_class, list_queries(read_archive_workload(machine), query_class))
+
+
+def measure_long_span(machine: ClusterMachine) -> None:
+    if machine.is_client:
+        days, workload = read_archive_workload(machine).list_days(), machine.workload
+        queries = load_queries(machine.options.long_span_queries, ALL_CLASSES)
+        measure_queries(
+            machine, "long-span", [bind_query(query, workload.seed, days, workload.tickers) for query in queries]
+        )
+
+
+def measure_analysts(machine: ClusterMachine) -> None:
+    measure_rounds(machine, "scale-analysts", draw_analyst_queries, machine.options.analysts)

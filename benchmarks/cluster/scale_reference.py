@@ -6,7 +6,6 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -54,8 +53,7 @@ def read_answer(machine: ClusterMachine, query: Query) -> pa.Table | None:
             cached_answers.write_answer(daily_query, answer)
         return answer
 
-    workload = replace(machine.workload, day_count=max(machine.workload.day_count, machine.options.archive_days))
-    daily_queries = split_by_day(workload, query).values()
+    daily_queries = split_by_day(machine.workload, query).values()
     with ThreadPoolExecutor(16 if query.query_class == "archive" else 1) as executor:
         answers = [answer for answer in executor.map(read_daily_answer, daily_queries) if answer is not None]
     if len(answers) < len(daily_queries):

@@ -9,6 +9,7 @@ from itertools import product
 
 from benchmarks import suite
 from benchmarks.cluster.machine import ClusterMachine
+from benchmarks.cluster.work_queue import WorkQueue
 from benchmarks.loading import generate_objects
 from benchmarks.measurement import Job, Run, RunLog, measure_jobs
 from benchmarks.metering import read_reported_figures
@@ -23,10 +24,17 @@ def create_run_log(machine: ClusterMachine, name: str) -> RunLog:
 
 
 def load_ticks(machine: ClusterMachine) -> None:
-    if machine.worker_index is not None:
-        file_shard = (machine.worker_index, machine.worker_machine_count)
-        for layout in machine.options.layouts:
-            generate_objects(machine.workload, machine.cloud, layout, file_shard)
+    """Each layout has one shard of files for each machine. Another machine loads the shard of a slow one."""
+    shard_count = machine.worker_machine_count
+    items = [
+        partial(generate_objects, machine.workload, machine.cloud, layout, (index, shard_count))
+        for layout in machine.options.layouts
+        for index in range(shard_count)
+    ]
+    queue = WorkQueue(machine, "load", items, machine.worker_hosts, min_overdue_seconds=30)
+    queue.run_items()
+    if machine.is_client and queue.wait_for_items(time.monotonic() + machine.options.phase_timeout) < len(items):
+        raise TimeoutError(f"the files were not loaded in --phase-timeout {machine.options.phase_timeout}")
 
 
 def index_ticks(machine: ClusterMachine) -> None:

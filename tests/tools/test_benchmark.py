@@ -184,7 +184,7 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     options = ["--hosts", ",".join(hosts), "--secret-file", tmp_path / "secret", "--base-port", find_port_range(5)]
     options += ["--profile", "zero-latency", "--quotes-per-day", 50_000, "--symbols", 50, "--days", 2, "--runs", 1]
     options += ["--queries", "symbol_trades_with_quotes", "quote_quality", "effective_spread", "--layouts", "sorted"]
-    options += ["--tpch-scale-factor", 0.01, "--archive-days", 4, "--phase-timeout", 120]
+    options += ["--tpch-scale-factor", 0.01, "--long-span-queries", "monthly_quote_statistics", "--phase-timeout", 120]
     options += ["--wide-workers", 4, "--probe-seconds", 0.1]
 
     def run_everywhere(*phases):
@@ -203,10 +203,14 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     limits = json.loads((tmp_path / "limits.json").read_text())
     assert [(limits[name]["machines"], limits[name]["total_mb_per_s"] > 0) for name in PROBES] == [(3, True)] * 4
     run_counts = {"benchmark": 3, "analysts": 5, "launch": 1, "tpch": 3, "scale": 5, "scale-analysts": 5, "archive": 2}
-    run_counts |= {"large-scan": 1, "optimize": 2}
+    run_counts |= {"large-scan": 1, "optimize": 6}
     for name, run_count in run_counts.items():
         rows = json.loads((tmp_path / f"runs/main-{name}/report.json").read_text())["classes"]
         assert [sum(row[key] for row in rows) for key in ("runs", "misses", "unchecked")] == [run_count, 0, 0]
+    run_benchmark_command(
+        *("check-sample", tmp_path / "runs/main-long-span", "--directory", tmp_path, "--shard-count", 2),
+        *("--quotes-per-day", 50_000, "--symbols", 50, "--days", 2),
+    )
 
 
 def find_port_range(port_count):
