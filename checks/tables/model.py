@@ -219,17 +219,23 @@ def plan_parts(table: Table, order: Order) -> list[Part]:
     return [part for part in parts if part not in table.parts | table.promoted_parts]
 
 
-def predict_optimize(table: Table, planned_parts: Iterable[Part], may_fail: bool) -> set[Outcome]:
-    """A failed command keeps its finished steps."""
-    outcomes = {Outcome(table, False)}
+def add_part(table: Table, part: Part) -> Table | None:
+    """Returns `None` if `part` conflicts with `table`."""
+    replaced_parts = {other for other in table.parts if other.sources & part.sources}
+    is_valid = part.sources <= table.base_files and part.deleted_rows == table.select_deleted_rows(part.sources)
+    if not is_valid or not all(other.sources <= part.sources for other in replaced_parts):
+        return None
+    return replace(table, parts=table.parts - replaced_parts | {part})
+
+
+def predict_optimize(table: Table, planned_parts: list[Part], may_fail: bool, reported_count: int) -> set[Outcome]:
+    """Steps run concurrently, and each is whole or absent. A failed command keeps those that it reported."""
+    states = {(table, 0)}
     for part in planned_parts:
-        replaced_parts = {other for other in table.parts if other.sources & part.sources}
-        is_valid = part.sources <= table.base_files and part.deleted_rows == table.select_deleted_rows(part.sources)
-        if not is_valid or not all(other.sources <= part.sources for other in replaced_parts):
-            return outcomes
-        table = replace(table, parts=table.parts - replaced_parts | {part})
-        outcomes.add(Outcome(table, False))
-    return {Outcome(table, table.exists)} | (outcomes if may_fail else set())
+        states |= {(successor, count + 1) for state, count in states if (successor := add_part(state, part))}
+    successes = {Outcome(state, state.exists) for state, count in states if count == len(planned_parts)}
+    failures = {Outcome(state, False) for state, count in states if count >= reported_count}
+    return successes | failures if may_fail or not successes else successes
 
 
 def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> set[Outcome]:

@@ -5,6 +5,7 @@ Invariant: `tables` has every state of the model that explains all exit codes an
 
 import csv
 import io
+import re
 import signal
 import subprocess
 import sys
@@ -259,7 +260,10 @@ class Sequence:
         def predict_outcomes(table: Table, has_fault: bool) -> set[Outcome]:
             may_fail = has_fault or not had_pinned_etags or not table.is_readable(first_listing)
             plans = [model.plan_parts(planned, order) for planned in {table} | (first_tables if has_fault else set())]
-            outcomes = {outcome for parts in plans for outcome in model.predict_optimize(table, parts, may_fail)}
+            step_count = len(re.findall(r"step \d+ of \d+ \(.*?\): wrote", self.log[-1]))
+            outcomes = set[Outcome]().union(
+                *(model.predict_optimize(table, parts, may_fail, step_count) for parts in plans)
+            )
             return outcomes | ({Outcome(table, True)} if has_fault and [] in plans else set())
 
         arguments = ["table", "optimize", "t", "--sort-by", order.sort_column]

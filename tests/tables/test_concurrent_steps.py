@@ -1,6 +1,7 @@
 """The steps of `table optimize` run at once, and share commits."""
 
 import re
+import threading
 import time
 
 import pytest
@@ -24,7 +25,7 @@ def table(cloud):
 
 def optimize_with_shared_commit(table, handle_later_request, change_table=lambda: None):
     """Delays the first commit until every step has written its files, so that the second has the other parts."""
-    write_paths, version_paths = set(), []
+    write_paths, version_paths, is_released = set(), [], threading.Event()
 
     def handle_request(request, process):
         if request.method == "PUT" and re.search(r"/versions/\d", request.path) and request.path not in version_paths:
@@ -33,6 +34,10 @@ def optimize_with_shared_commit(table, handle_later_request, change_table=lambda
                 while len(write_paths) < DAY_COUNT and process.poll() is None:
                     time.sleep(0.05)
                 change_table()
+                is_released.set()
+        if request.method == "PUT" and request.path in version_paths[:1]:
+            # The client repeats a slow request.
+            is_released.wait(timeout=60)
         response = (handle_later_request if request.path in version_paths[1:] else forward_request)(request)
         if request.method == "PUT" and request.path.endswith("write.json"):
             write_paths.add(request.path)

@@ -149,7 +149,7 @@ def test_range_of_a_stored_partition_column_is_remembered(cloud, create_value):
 def test_part_with_an_archived_source_is_never_dropped(table):
     def archive_file(request, _):
         response = forward_request(request)
-        body = re.sub(rb"(b.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body)
+        body = re.sub(rb"(/b\.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body)
         return replace(response, body=body) if "list-type" in request.target else response
 
     def run_table_command(*arguments):
