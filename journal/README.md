@@ -144,4 +144,5 @@ Each note records one design decision: the problem, the options that were tried,
 - [Figures of builds up to `f2040c2` on many machines](many-machine-figures.md)
 - [`0c74dba` on 480 cores](480-cores.md)
 - [The second run on 1,000 machines](thousand-machines.md)
+- [Queries over the whole archive](whole-archive.md)
 - [A fair Trino](trino-comparison.md)
