@@ -19,6 +19,8 @@ from harness.process import CommandError
 from harness.reference import Reference, find_ordered_columns
 
 CASES_PER_DATASET = 50
+# In one of this many cases, every task that can be divided runs as pieces.
+DIVIDED_CASE_INTERVAL = 4
 MAX_RESULT_ROW_COUNT = 200_000
 # `None` stands for default options. Only an exchange of more than 16 tasks is sized at run time.
 WORKER_COUNT_WEIGHTS = {None: 22, 1: 4, 2: 20, 3: 22, 4: 13, 5: 7, 8: 5, 13: 1, 18: 5, 27: 1}
@@ -170,8 +172,9 @@ class RandomDataset:
                 ), expected
 
     def check_case(self, case: Case, expected: pa.Table) -> Outcome:
+        cloud = self.cloud.with_policy(forces_division=case.number % DIVIDED_CASE_INTERVAL == 1)
         try:
-            actual = self.cloud.run_query(case.sql, *case.options, "--time-zone", case.time_zone).table
+            actual = cloud.run_query(case.sql, *case.options, "--time-zone", case.time_zone).table
         except CommandError as error:
             return Outcome(case, self._classify_error(case, error), str(error))
         try:

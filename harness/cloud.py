@@ -57,6 +57,11 @@ class Cloud:
         url = {"COLDQ_URL": f"s3://{self.bucket}/{name}"}
         return replace(self, variables={**self.variables, **url}, loader_variables={**self.loader_variables, **url})
 
+    def with_policy(self, **fields: bool | int) -> "Cloud":
+        """Returns the same cloud, whose queries run with these `fields` of `coldq_runtime::Policy`."""
+        policy = {**json.loads(self.variables.get("COLDQ_POLICY", "{}")), **fields}
+        return replace(self, variables={**self.variables, "COLDQ_POLICY": json.dumps(policy)})
+
     def get_variables(self, arguments: Sequence[Argument]) -> Mapping[str, str]:
         """Returns the environment of a `coldq` command with `arguments`."""
         is_scaled = self.scales_plans and "--workers" in arguments

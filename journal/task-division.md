@@ -1,7 +1,5 @@
 # Dividing any task on its own rate
 
-**Not merged.** The code is commit d7b43c86 on the branch `divide`, where all 156 simulation tests pass. It was not timed on real workers.
-
 **Problem.** On 480 cores, most slow queries waited for a few tasks while the cluster was idle. Only a scan that [lagged its peers](task-splitting.md) was
 divided. So 17 equal tasks of 13 s, a stage's only task, and every task that reads an exchange ran whole.
 

@@ -9,11 +9,13 @@ mod exchange_input;
 mod key_prefix;
 mod node;
 mod operator;
+mod partition_sample;
 mod piece_cursor;
 mod program;
 mod range_partition;
 mod relabel;
 mod routing;
+mod work_counter;
 
 use std::sync::Arc;
 
@@ -34,6 +36,7 @@ pub use range_partition::{
 };
 pub use relabel::Relabel;
 pub use routing::{Partitioner, Routing};
+pub use work_counter::WorkCounter;
 
 pub type Plan = Arc<dyn ExecutionPlan>;
 pub type Expression = Arc<dyn PhysicalExpr>;

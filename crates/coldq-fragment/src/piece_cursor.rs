@@ -7,7 +7,10 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use coldq_protocol::Piece;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+
+use crate::partition_sample::PartitionSample;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum ScanState {
@@ -21,20 +24,41 @@ enum ScanState {
 
 #[derive(Debug)]
 pub struct PieceCursor {
-    piece: Piece,
+    pub(crate) piece: Piece,
+    max_piece_count: AtomicU32,
+    pub(crate) partition_sample: Mutex<PartitionSample>,
     use_count: AtomicU32,
     state: watch::Sender<ScanState>,
 }
 
 impl PieceCursor {
     pub fn new(piece: Piece) -> Self {
-        Self { piece, use_count: AtomicU32::new(0), state: watch::Sender::new(ScanState::NotStarted) }
+        Self {
+            piece,
+            max_piece_count: AtomicU32::new(u32::MAX),
+            partition_sample: Mutex::default(),
+            use_count: AtomicU32::new(0),
+            state: watch::Sender::new(ScanState::NotStarted),
+        }
     }
 
     /// Call it once for each node that depends on the piece, while the plan is decoded.
     pub fn get_piece(&self) -> Piece {
         self.use_count.fetch_add(1, Ordering::Relaxed);
         self.piece
+    }
+
+    /// Declares that the rows consist of `unit_count` indivisible parts.
+    pub fn limit_piece_count(&self, unit_count: u32) {
+        self.max_piece_count.fetch_min(unit_count, Ordering::Relaxed);
+    }
+
+    pub fn get_max_piece_count(&self) -> u32 {
+        self.max_piece_count.load(Ordering::Relaxed)
+    }
+
+    pub fn list_sampled_partitions(&self) -> Vec<u32> {
+        self.partition_sample.lock().partitions.clone()
     }
 
     /// Returns the position at which the scan was stopped, if it was.

@@ -120,6 +120,7 @@ impl StageBuilder {
         for condition in drafts.iter_mut().filter_map(|draft| draft.condition.as_mut()) {
             condition.stage_index = self.order_drafts(condition.stage_index, &mut draft_indices)?;
         }
+        declare_input_routings(&drafts)?;
         let mut stages: Vec<Stage> = drafts.iter().map(|draft| draft.encode(time_zone)).collect::<Result<_>>()?;
         mark_elastic_stages(&mut stages, &drafts);
         Ok(FinishedStages { graph: StageGraph { stages, ..StageGraph::default() }, drafts })
@@ -144,6 +145,17 @@ impl StageBuilder {
         ordered_indices.push(draft_index);
         Ok(ordered_indices.len() as u32 - 1)
     }
+}
+
+/// `drafts` are in their final order.
+fn declare_input_routings(drafts: &[StageDraft]) -> Result<()> {
+    let get_routing =
+        |input: &StageInput| drafts[input.stage_index as usize].outputs[input.output_index as usize].routing.clone();
+    let declare_routings = |node: &Plan| {
+        ExchangeInput::find_in(node).inspect(|input| input.declare_routings(get_routing));
+        Ok(TreeNodeRecursion::Continue)
+    };
+    drafts.iter().flat_map(|draft| &draft.outputs).try_for_each(|output| output.plan.apply(declare_routings).map(drop))
 }
 
 #[derive(Debug)]

@@ -4,6 +4,7 @@ pub mod base64_bytes;
 pub mod cost;
 mod deployment;
 pub mod ipc_schema;
+mod piece;
 mod program_version;
 mod query_id;
 mod records;
@@ -13,6 +14,7 @@ mod statistics;
 mod task;
 
 pub use deployment::{Deployment, FUNCTION_COUNT, SCRATCH_BUCKET_COUNT};
+pub use piece::{Axis, Cut, Piece, TaskPiece};
 pub use program_version::{ProgramVersion, VERSION_REQUEST};
 pub use query_id::QueryId;
 pub use records::{
@@ -22,4 +24,4 @@ pub use records::{
 };
 pub use stage_graph::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
 pub use statistics::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, Usage};
-pub use task::{Piece, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest};
+pub use task::{TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest, WorkCount};

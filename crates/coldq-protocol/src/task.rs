@@ -1,6 +1,7 @@
 //! The boundary between the commit protocol, which decides what runs, and the executor, which computes rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -8,20 +9,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-use crate::ProgramKind;
-
-/// One of `count` consecutive parts of a task's scanned rows. Every piece reads the task's exchange inputs whole.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    /// The rows before this position in dataset order belong to no piece. See [`TaskProgress::stop_scan`].
-    pub first_position: u64,
-    pub index: u32,
-    pub count: u32,
-}
-
-impl Piece {
-    pub const WHOLE_TASK: Self = Self { first_position: 0, index: 0, count: 1 };
-}
+use crate::{Piece, ProgramKind};
 
 #[derive(Debug, Clone)]
 pub struct TaskRequest {
@@ -56,14 +44,32 @@ impl TaskError {
     }
 }
 
+/// The progress of one kind of work, in a unit of its own.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct WorkCount {
+    pub completed: f64,
+    pub total: f64,
+}
+
 /// A running attempt, as another thread sees it.
 pub trait TaskProgress: Send + Sync {
-    /// Returns the fraction of the work that is done, or 0 if that is unknown.
-    fn compute_fraction(&self) -> f64;
+    /// Returns the finished fraction of the scans, or 0 if there is none.
+    fn compute_scan_fraction(&self) -> f64;
+
+    /// Counts the rows that blocking operators have passed on, of those that they have buffered.
+    fn count_buffered_rows(&self) -> WorkCount {
+        WorkCount::default()
+    }
+
+    /// Further pieces along [`crate::Axis::Rows`] would be empty.
+    fn get_max_piece_count(&self) -> u32;
+
+    /// Returns the partitions of a uniform sample of the rows that were read from partitioned inputs.
+    fn list_sampled_partitions(&self) -> Vec<u32>;
 
     fn can_stop_scan(&self) -> bool;
 
-    /// Makes the attempt finish with the rows that it has scanned so far. Returns the [`Piece::first_position`] of the
+    /// Makes the attempt finish with the rows that it has scanned so far. Returns the first position of the
     /// others, or `None` if the attempt continues to its end.
     fn stop_scan(&self) -> Option<u64>;
 }
@@ -99,6 +105,12 @@ pub trait TaskIo: Send + Sync {
 pub trait TaskExecutor: Send + Sync {
     /// Computes one attempt's outputs. The future is CPU-bound, and dropping it cancels the attempt.
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError>;
+
+    /// Returns how long any attempt has been ready to compute. If that exceeds the CPU time and the waits for a core,
+    /// the platform runs this worker slowly.
+    fn get_active_time(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// True once the attempts have exhausted the memory of the process. Every later attempt fails in the same way.
     fn is_halted(&self) -> bool {

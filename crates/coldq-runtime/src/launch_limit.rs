@@ -10,7 +10,7 @@
 //! | First replacement of a worker | The heartbeat of generation 1 | W |
 //! | Further replacement of a coordinator | The heartbeat of its generation | 3 x 15 |
 //! | Any other replacement | That, and a permit | W / 4 + 16 |
-//! | Helper | A permit for every four, and one second call | 5 x (W / 4 + 8) |
+//! | Helper | A permit for every four, and one second call | 5 x max(W / 4 + 8, 128) |
 //!
 //! A worker that reaches the function's time limit has one more replacement. A call that fails is repeated with the same
 //! generation, unless a heartbeat shows that it started the worker. Without a permit a query only gets slower: a lagging
@@ -51,7 +51,7 @@ impl Query {
     fn list_unused_permits(&self, kind: PermitKind) -> Vec<u32> {
         let permit_count = match kind {
             PermitKind::Replacement => self.plan.count_workers() / 4 + 16,
-            PermitKind::Helpers => self.plan.count_workers() / 4 + 8,
+            PermitKind::Helpers => (self.plan.count_workers() / 4 + 8).max(128),
             PermitKind::Verdict => self.plan.count_workers() / 50 + 8,
         };
         let used_indices = self.used_permits[kind as usize].lock();

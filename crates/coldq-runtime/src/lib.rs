@@ -35,4 +35,4 @@ pub use client::{
 pub use error::RuntimeError;
 pub use platform::Platform;
 pub use policy::Policy;
-pub use worker::run_invocation;
+pub use worker::{Stopwatch, run_invocation};

@@ -13,6 +13,9 @@ pub struct Policy {
     pub replaces_stragglers: bool,
     /// The most helpers that a lagging task gets. With 1, no task is split.
     pub max_piece_count: u32,
+    /// Every task that can be divided is, at a random time, and so are some of its pieces. This gains nothing and
+    /// multiplies the invocations. Tests turn it on to check the answers of pieces: see `journal/task-division.md`.
+    pub forces_division: bool,
     /// A waiting consumer runs a producer that is later than its peers, even if its worker is alive.
     pub steals_overdue_tasks: bool,
     /// All coordinators run a cheap final task, or cheap remaining stages, and the first commit wins.
@@ -29,6 +32,7 @@ impl Default for Policy {
         Self {
             replaces_stragglers: true,
             max_piece_count: 16,
+            forces_division: false,
             steals_overdue_tasks: true,
             races_final_task: true,
             invokes_twins: true,

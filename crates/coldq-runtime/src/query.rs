@@ -262,7 +262,8 @@ impl Query {
         let (issued_unix_ms, is_event) = (self.platform.get_unix_ms(), invocation_type == InvocationType::Event);
         let payload =
             encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, is_event, shared });
-        let piece_index = if let Role::Helper { piece, .. } = role { piece.index } else { 0 };
+        let piece_index =
+            if let Role::Helper { piece, .. } = role { piece.list_cuts().map(|cut| cut.index).sum() } else { 0 };
         // An environment serves one function. With the same choice in every query, a worker finds the one that its
         // predecessor has left warm.
         let function_index = worker_index + generation + piece_index + refusal_count;

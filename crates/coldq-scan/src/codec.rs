@@ -17,9 +17,9 @@ use crate::exec::{Distribution, NODE_NAME};
 use crate::pruning::prune_containers;
 use crate::read::{RateFractions, RequestBudget, divide_request_rates};
 use crate::split::RowGroupLocation;
-use crate::split::select_positions;
+use crate::split::select_piece;
 use crate::top_rows::EncodedKey;
-use crate::{ScanFile, Split, TableScanExec, TaskAssignment, TopRows, divide_splits};
+use crate::{ScanFile, Split, TableScanExec, TaskAssignment, TopRows};
 
 #[derive(Serialize, Deserialize)]
 struct ScanRecord {
@@ -220,8 +220,7 @@ impl NodeCodec for TableScanCodec {
             let key = PhysicalSortExpr::new(context.decode_expression(&key, &schema)?, options);
             definition.top_rows = Some(TopRows { key, count });
         }
-        let splits = select_positions(&decode_splits(assignment.files), piece.first_position..u64::MAX);
-        let splits = divide_splits(&splits, piece.count as usize).swap_remove(piece.index as usize);
+        let splits = select_piece(decode_splits(assignment.files), piece);
         let (store, counters) = (Arc::clone(&environment.store), Arc::clone(&environment.scan_counters));
         Ok(Arc::new(TableScanExec::create_for_task(definition, splits, store, counters).with_cursor(cursor)))
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldq_aws::StorageClass;
+use coldq_protocol::Piece;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +108,14 @@ pub(crate) fn select_positions(splits: &[Split], positions: Range<u64>) -> Vec<S
         (start < end).then(|| split.slice_rows(start..end))
     };
     splits.iter().filter_map(select_rows).collect()
+}
+
+/// Returns the part of a task's `splits` that `piece` reads.
+pub(crate) fn select_piece(splits: Vec<Split>, piece: Piece) -> Vec<Split> {
+    piece.list_row_cuts().fold(splits, |splits, (first_position, cut)| {
+        let splits = select_positions(&splits, first_position..u64::MAX);
+        divide_splits(&splits, cut.count as usize).swap_remove(cut.index as usize)
+    })
 }
 
 /// Divides `splits` into `part_count` consecutive parts of nearly equal cost. Every row is in exactly one part, and

@@ -24,6 +24,7 @@ pub async fn check_result(world: &Arc<World>, workload: &Workload, query_id: Que
     };
     let batches: Vec<_> = client.read_result(query_id, manifest)?.1.try_collect().await.context("unreadable result")?;
     let mut rows = convert_to_rows(&batches);
+    ensure!(!workload.is_sorted || rows.is_sorted_by_key(|row| (row.2, row.0)), "wrong answer: rows are out of order");
     rows.sort_unstable();
     let (row_count, expected_row_count) = (rows.len(), workload.row_count);
     let has_each_id_once = rows.iter().map(|row| row.0).eq(0..expected_row_count);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type, UInt64Type};
 use async_trait::async_trait;
-use coldq_protocol::{Piece, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
+use coldq_protocol::{Axis, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
 use crate::process::Process;
-use crate::scan_progress::{POSITION_COUNT, ScanProgress, locate_piece};
+use crate::scan_progress::{POSITION_COUNT, ScanProgress};
 
 /// A long task reports its progress this many times.
 const MAX_STEP_COUNT: u64 = 50;
@@ -49,6 +49,8 @@ pub struct Program {
     pub output_count: usize,
     /// True for a relay, which writes each row to the partition that it came from.
     pub keeps_partitions: bool,
+    /// True for a result stage that sorts its rows by the partition that they came from, and then by ID.
+    pub sorts_rows: bool,
     pub creates_tokens: bool,
     /// Each task takes this CPU time, times a factor within `duration_spread` of 1 that depends on its index.
     pub cpu_seconds: f64,
@@ -116,11 +118,8 @@ impl ToyExecutor {
     }
 
     /// Returns the start and the end of the positions that it has scanned. `cpu_time` is that of the whole task.
-    async fn scan_positions(&self, piece: Piece, cpu_time: Duration, io: &dyn TaskIo) -> [u64; 2] {
-        let std::ops::Range { start, end } = locate_piece(piece);
-        let is_stoppable = !self.process.world.lock_state().faults.are_scans_unstoppable;
-        let progress = Arc::new(ScanProgress::new(start, is_stoppable));
-        io.set_progress_meter(progress.clone());
+    async fn scan_positions(&self, progress: &ScanProgress, cpu_time: Duration) -> [u64; 2] {
+        let std::ops::Range { start, end } = progress.positions;
         let cpu_time = cpu_time.mul_f64((end - start) as f64 / POSITION_COUNT as f64);
         let step_count = if cpu_time < Duration::from_millis(500) { 1 } else { MAX_STEP_COUNT };
         for step_number in 1..=step_count {
@@ -150,7 +149,7 @@ async fn write_rows(io: &dyn TaskIo, program: &Program, rows: &[Row], rng: &mut 
             let paddings =
                 (0..rows.len()).map(|index| &padding[index * program.padding_length..][..program.padding_length]);
             // With many bytes, half of the rows go to partition 0, which then overflows its slot.
-            let choose_partition = |row: &Row| match program.keeps_partitions {
+            let choose_partition = |row: &Row| match program.keeps_partitions || program.sorts_rows {
                 true => row.2,
                 false if program.padding_length > 0 && rng.random() => 0,
                 false => rng.random_range(0..partition_count),
@@ -179,6 +178,10 @@ impl TaskExecutor for ToyExecutor {
         }
     }
 
+    fn get_active_time(&self) -> Duration {
+        *self.process.processor.active_time.lock()
+    }
+
     fn is_halted(&self) -> bool {
         self.halted.initialized()
     }
@@ -194,6 +197,9 @@ impl ToyExecutor {
             [] => Parameters::default(),
             bytes => postcard::from_bytes(bytes).expect("the parameters arrive unchanged"),
         };
+        let progress = Arc::new(ScanProgress::new(request.piece, !world.lock_state().faults.are_scans_unstoppable));
+        io.set_progress_meter(progress.clone());
+        let partitions = request.piece.get_partitions().unwrap_or(0..u32::MAX);
         let mut rows: Vec<Row> = Vec::new();
         let mut token: u64 = 0;
         for (input_index, &role) in (0..).zip(&program.input_roles) {
@@ -207,24 +213,32 @@ impl ToyExecutor {
             }
             match role {
                 InputRole::Tokens => token = input_rows.iter().fold(token, |sum, row| sum.wrapping_add(row.1)),
-                _ => rows.extend(input_rows),
+                _ => rows.extend(input_rows.into_iter().filter(|row| partitions.contains(&row.2))),
             }
         }
+        *progress.input_partitions.lock() = rows.iter().map(|row| row.2).collect();
+        let input_cuts = request.piece.list_cuts().filter(|cut| !matches!(cut.axis, Axis::Rows { .. }));
+        let input_fraction = 1.0 / input_cuts.map(|cut| f64::from(cut.count)).product::<f64>();
         let skew_seconds = if request.task_index == 0 { program.skew_seconds } else { 0.0 };
         let spread =
             SmallRng::seed_from_u64(request.task_index.into()).random_range(-1.0..1.0) * program.duration_spread;
         let row_count = rows.len() + parameters.row_ids.clone().count();
         let cpu_time = Duration::from_secs_f64(
-            program.cpu_seconds * (1.0 + spread) + skew_seconds + program.seconds_per_row * row_count as f64,
+            program.cpu_seconds * (1.0 + spread) * input_fraction
+                + skew_seconds
+                + program.seconds_per_row * row_count as f64,
         );
         let _reservation = self.reserve_memory(&program, &request);
-        let positions = self.scan_positions(request.piece, cpu_time, io.as_ref()).await;
+        let positions = self.scan_positions(&progress, cpu_time).await;
         let ids = parameters.row_ids;
         let [start_id, end_id] =
             positions.map(|position| ids.start + (ids.end - ids.start) * position / POSITION_COUNT);
         rows.extend((start_id..end_id).map(|id| (id, if program.creates_tokens { rng.random() } else { 0 }, 0)));
         let rows_scanned = end_id - start_id;
         rows.iter_mut().for_each(|row| row.1 = row.1.wrapping_add(token));
+        if program.sorts_rows {
+            rows.sort_unstable_by_key(|row| (row.2, row.0));
+        }
         write_rows(io.as_ref(), &program, &rows, &mut rng).await?;
         match program.failure {
             Some(TaskFailure::Deterministic) if request.task_index == 0 => {

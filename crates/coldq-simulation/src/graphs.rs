@@ -17,6 +17,8 @@ pub struct Workload {
     pub graph: StageGraph,
     /// The result has the IDs `0..row_count`.
     pub row_count: u64,
+    /// See [`Program::sorts_rows`].
+    pub is_sorted: bool,
 }
 
 /// The graphs that benchmarks measure.
@@ -174,7 +176,14 @@ impl GraphBuilder {
         10f64.powi(self.size_error_exponent)
     }
 
-    pub fn build_workload(self) -> Workload {
+    pub fn build_workload(mut self) -> Workload {
+        let keeps_order = |input: &StageInput| {
+            !input.is_divisible && matches!(input.distribution, Distribution::Partitioned | Distribution::Broadcast)
+        };
+        let is_sorted = self.stages.last_mut().is_some_and(|(stage, program)| {
+            program.sorts_rows = stage.inputs.iter().all(keeps_order);
+            program.sorts_rows
+        });
         let (row_count, error_factor) = (self.row_count, self.get_size_error_factor());
         let stages = self.stages.into_iter().map(|(mut stage, program)| {
             let size = DataSize { row_count, byte_count: row_count * (program.padding_length as u64 + 4) };
@@ -182,7 +191,11 @@ impl GraphBuilder {
             Stage { program: encode_program(&Program { output_count: stage.outputs.len(), ..program }), ..stage }
         });
         let (cost_model, exchange_level_count) = (self.cost_model, self.exchange_level_count);
-        Workload { graph: StageGraph { stages: stages.collect(), cost_model, exchange_level_count }, row_count }
+        Workload {
+            graph: StageGraph { stages: stages.collect(), cost_model, exchange_level_count },
+            row_count,
+            is_sorted,
+        }
     }
 
     /// Scan tasks and an exchange's last level take `cpu_seconds`. `level_count` applies to [`Shape::Shuffle`].

@@ -202,9 +202,11 @@ impl Call {
             serde_json::from_slice::<PayloadView<_>>(&self.payload).map_err(|error| error.to_string())?.content;
         let planned_pause = world.lock_state().faults.worker_pause.filter(|&(index, _)| index == worker_index);
         let pause_delay = pause_delay.or_else(|| planned_pause?.1.checked_duration_since(started_at));
+        let is_helper = role.get("Helper").is_some();
+        let is_planned = generation == 0 && !is_helper;
         let is_slow = world.draw_bool(faults.slow_probability)
-            && (generation == 0 || !world.lock_state().faults.are_replacements_fast)
-            || generation == 0 && world.lock_state().faults.slow_worker_index == Some(worker_index);
+            && (is_planned || !world.lock_state().faults.are_replacements_fast)
+            || is_planned && world.lock_state().faults.slow_worker_index == Some(worker_index);
         let slow_factor = if is_slow { faults.slow_factor } else { 1.0 };
         let span = tracing::info_span!("worker", worker_index, generation);
         span.in_scope(|| tracing::debug!(?crash_delay, ?pause_delay, slow_factor, "starting"));
@@ -250,7 +252,6 @@ impl Call {
         let mut state = world.lock_state();
         state.counters.running_worker_count -= 1;
         state.counters.usage.invocation_count += 1;
-        let is_helper = role.get("Helper").is_some();
         let reply =
             response.as_ref().ok().and_then(|reply| serde_json::from_slice::<PayloadView<ReplyView>>(reply).ok());
         let usage = reply.as_ref().map(|reply| reply.content.usage);

@@ -29,12 +29,14 @@ pub struct Processor {
     threads: [tokio::sync::Mutex<Duration>; 2],
     pub cpu_time: Mutex<Duration>,
     pub run_queue_time: Mutex<Duration>,
+    /// See [`coldq_protocol::TaskExecutor::get_active_time`].
+    pub active_time: Mutex<Duration>,
 }
 
 impl Processor {
     pub fn new(world: Arc<World>, machine: Option<Arc<Machine>>, slow_factor: f64) -> Self {
-        let (threads, cpu_time, run_queue_time) = Default::default();
-        Self { world, machine, slow_factor, threads, cpu_time, run_queue_time }
+        let (threads, cpu_time, run_queue_time, active_time) = Default::default();
+        Self { world, machine, slow_factor, threads, cpu_time, run_queue_time, active_time }
     }
 
     fn scale_to_machine(&self, cpu_time: Duration) -> Duration {
@@ -78,11 +80,11 @@ impl Processor {
     async fn run_quantum(&self, quantum: Duration) {
         let (duration, shares_with_network) =
             (quantum.mul_f64(self.slow_factor), self.world.get_network_costs().is_some());
+        let queued_at = Instant::now();
         // A slow worker is mostly stopped, so Linux schedules it at once when it continues.
         match self.machine.as_ref().filter(|_| !shares_with_network || self.slow_factor == 1.0) {
             None => sleep(duration).await,
             Some(machine) => {
-                let queued_at = Instant::now();
                 let _core = machine.acquire_core().await;
                 *self.run_queue_time.lock() += queued_at.elapsed();
                 if shares_with_network {
@@ -95,6 +97,7 @@ impl Processor {
             }
         }
         *self.cpu_time.lock() += quantum;
+        *self.active_time.lock() += queued_at.elapsed();
         self.world.lock_state().counters.usage.cpu_seconds += quantum.as_secs_f64();
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use coldq_profile::Profile;
 use coldq_protocol::{FailureKind, Outcome, QueryId};
-use coldq_runtime::QueryRequest;
+use coldq_runtime::{Policy, QueryRequest};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
@@ -55,6 +55,14 @@ fn draw_profile(rng: &mut SmallRng) -> Result<Profile> {
 
 /// Returns an error if the schedule breaks a promise.
 pub fn run_schedule(seed: u64, injected_bug: Option<InjectedBug>) -> Result<ScheduleSummary> {
+    run_schedule_with_policy(seed, injected_bug, &Policy::default())
+}
+
+pub fn run_schedule_with_policy(
+    seed: u64,
+    injected_bug: Option<InjectedBug>,
+    policy: &Policy,
+) -> Result<ScheduleSummary> {
     use ClientBehavior::{Cancels, Detaches, IsKilled, SetsShortTimeout, Waits};
     let rng = &mut SmallRng::seed_from_u64(seed);
     let profile = draw_profile(rng)?;
@@ -73,7 +81,7 @@ pub fn run_schedule(seed: u64, injected_bug: Option<InjectedBug>) -> Result<Sche
         });
         let (query_id, outcome) = tokio::select! {
             biased;
-            result = run_client(&world, &workload, behavior) => result?,
+            result = run_client(&world, &workload, behavior, policy) => result?,
             error = inject_client_faults(&world, behavior) => return Err(error),
         };
         world.change_faults(|faults| (faults.is_store_unreachable, faults.is_launcher_unreachable) = (false, false));
@@ -111,7 +119,12 @@ async fn inject_client_faults(world: &Arc<World>, behavior: ClientBehavior) -> a
     std::future::pending().await
 }
 
-async fn run_client(world: &Arc<World>, workload: &Workload, behavior: ClientBehavior) -> Result<(QueryId, Outcome)> {
+async fn run_client(
+    world: &Arc<World>,
+    workload: &Workload,
+    behavior: ClientBehavior,
+    policy: &Policy,
+) -> Result<(QueryId, Outcome)> {
     let query_timeout =
         if behavior == ClientBehavior::SetsShortTimeout { world.draw_duration(3.0, 5.0) } else { QUERY_TIMEOUT };
     let deadline = Instant::now() + query_timeout;
@@ -120,7 +133,7 @@ async fn run_client(world: &Arc<World>, workload: &Workload, behavior: ClientBeh
         records_timeline: world.draw_bool(0.2),
         ..world.create_request(query_timeout)
     };
-    let mut handle = world.start_client().submit_query(request, &workload.graph).await?;
+    let mut handle = world.start_client().with_policy(policy.clone()).submit_query(request, &workload.graph).await?;
     let query_id = handle.get_record().query_id;
     let client_lifetime = match behavior {
         ClientBehavior::Detaches => Some(Duration::ZERO),

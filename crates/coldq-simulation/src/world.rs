@@ -208,7 +208,7 @@ impl World {
         let counters = &mut self.lock_state().counters;
         counters.attempt_count += 1;
         counters.piece_count += u64::from(piece != Piece::WHOLE_TASK);
-        counters.resumed_piece_count += u64::from(piece.first_position > 0);
+        counters.resumed_piece_count += u64::from(piece.list_row_cuts().any(|(first_position, _)| first_position > 0));
     }
 
     pub fn convert_to_unix_ms(&self, time: Instant) -> u64 {

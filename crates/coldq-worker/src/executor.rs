@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering;
 use async_trait::async_trait;
 use coldq_aws::ObjectStore;
 use coldq_fragment::{
-    OutputPlan, PieceCursor, Program, ScanCounters, Specializer, TaskEnvironment, classify_error, wrap_task_error,
+    OutputPlan, PieceCursor, Program, ScanCounters, Specializer, TaskEnvironment, WorkCounter, classify_error,
+    wrap_task_error,
 };
 use coldq_operators::{NODE_CODECS, SPECIALIZER, SPILL_LIMIT_MESSAGE, SpillDisk};
-use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest};
+use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest, WorkCount};
 use datafusion::common::config::SpillCompression;
 use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
@@ -68,7 +69,9 @@ impl PlanExecutor {
 
     async fn run_fragment(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics> {
         let program = Program::parse(&request.program)?;
+        let work = Arc::new(WorkCounter::default());
         let config = SessionConfig::new()
+            .with_extension(Arc::clone(&work))
             .with_spill_compression(SpillCompression::Lz4Frame)
             .with_extension(Arc::clone(&self.disk));
         let context = coldq_functions::create_task_context(config, Arc::clone(&self.runtime), &program.time_zone);
@@ -79,7 +82,7 @@ impl PlanExecutor {
             scan_counters: Arc::new(ScanCounters::default()),
         };
         let (counters, cursor) = (Arc::clone(&environment.scan_counters), Arc::clone(&environment.piece));
-        environment.io.set_progress_meter(Arc::new(ScanProgress { counters, cursor }));
+        environment.io.set_progress_meter(Arc::new(AttemptProgress { counters, work, cursor }));
         let outputs =
             program.decode_outputs(&request.parameters, &environment, &context, NODE_CODECS, self.specializer)?;
         let mut outputs: Vec<(u32, OutputPlan)> = (0..).zip(outputs).collect();
@@ -94,14 +97,27 @@ impl PlanExecutor {
     }
 }
 
-struct ScanProgress {
+struct AttemptProgress {
+    work: Arc<WorkCounter>,
     counters: Arc<ScanCounters>,
     cursor: Arc<PieceCursor>,
 }
 
-impl TaskProgress for ScanProgress {
-    fn compute_fraction(&self) -> f64 {
+impl TaskProgress for AttemptProgress {
+    fn compute_scan_fraction(&self) -> f64 {
         self.counters.compute_progress()
+    }
+
+    fn count_buffered_rows(&self) -> WorkCount {
+        self.work.get_count()
+    }
+
+    fn get_max_piece_count(&self) -> u32 {
+        self.cursor.get_max_piece_count()
+    }
+
+    fn list_sampled_partitions(&self) -> Vec<u32> {
+        self.cursor.list_sampled_partitions()
     }
 
     fn can_stop_scan(&self) -> bool {

@@ -1,13 +1,14 @@
 //! Keeps computation on one thread and network I/O on another.
 
 use std::fs::DirEntry;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldq_aws::{CloudError, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
 use coldq_protocol::{TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
+use coldq_runtime::Stopwatch;
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 use tokio::time::{Instant, sleep};
@@ -28,6 +29,8 @@ pub(crate) struct ComputeThread {
     executor: Arc<dyn TaskExecutor>,
     runtime: Handle,
     monitor: MemoryMonitor,
+    /// Runs while the thread is not parked.
+    active_time: Stopwatch,
 }
 
 impl ComputeThread {
@@ -37,7 +40,14 @@ impl ComputeThread {
         memory_megabytes: u32,
         halted: CancellationToken,
     ) -> anyhow::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let (active_time, interval) = (Stopwatch::default(), Arc::new(Mutex::new(None)));
+        let create_hook = |is_active: bool| {
+            let (active_time, interval) = (active_time.clone(), Arc::clone(&interval));
+            move || *interval.lock().expect("a hook does not panic") = is_active.then(|| active_time.start_interval())
+        };
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime =
+            builder.on_thread_park(create_hook(false)).on_thread_unpark(create_hook(true)).enable_time().build()?;
         let handle = runtime.handle().clone();
         let thread = std::thread::Builder::new().name("compute".to_owned()).stack_size(COMPUTE_STACK_BYTES);
         let (id_sender, id_receiver) = std::sync::mpsc::channel();
@@ -50,6 +60,7 @@ impl ComputeThread {
         Ok(Self {
             executor: Arc::new(executor),
             runtime: handle,
+            active_time,
             monitor: MemoryMonitor::start(id_receiver.recv()?, memory_megabytes, halted)?,
         })
     }
@@ -87,6 +98,10 @@ impl TaskExecutor for ComputeThread {
                 self.monitor.memory_megabytes
             ))),
         }
+    }
+
+    fn get_active_time(&self) -> Duration {
+        self.active_time.get_total()
     }
 
     fn is_halted(&self) -> bool {

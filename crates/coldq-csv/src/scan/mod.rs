@@ -152,10 +152,13 @@ impl Operator for CsvScan {
         let task_ranges: Vec<FileRange> = decode_record(context.get_task_parameter(range_slot)?)?;
         // This scan cannot be stopped, so the pieces of its task have all rows.
         let piece = context.environment.piece.get_piece();
+        let ranges = piece.list_row_cuts().fold(task_ranges, |ranges, (_, cut)| {
+            divide_ranges(&ranges, cut.count, statistics).swap_remove(cut.index as usize)
+        });
         Ok(Self {
             format: Arc::new(Format { layout, columns: columns.collect() }),
             schema,
-            ranges: divide_ranges(&task_ranges, piece.count, statistics).swap_remove(piece.index as usize).into(),
+            ranges: ranges.into(),
             statistics,
             store: Arc::clone(&context.environment.store),
             counters: Arc::clone(&context.environment.scan_counters),

@@ -68,17 +68,20 @@ pub(crate) struct PieceSelection {
 impl PieceSelection {
     /// Returns `None` if the attempt is not split.
     pub fn decode(bytes: &[u8], schema: &Schema, context: &DecodeContext<'_>) -> Result<Option<Self>> {
-        let piece = context.environment.piece.get_piece();
-        if piece.count == 1 {
+        let cursor = &context.environment.piece;
+        let piece = cursor.get_piece();
+        let Range { start, end } = piece.select_positions(0..SUBCELL_COUNT.into());
+        let (start, end) = (start as usize, end as usize);
+        cursor.limit_piece_count((end - start) as u32);
+        if end - start == SUBCELL_COUNT as usize {
             return Ok(None);
         }
         let (slot, columns, shifts): (u32, Vec<Vec<u8>>, Vec<ShiftRange>) = decode_record(bytes)?;
         let columns = CellColumns::decode_columns(&columns, schema, context)?;
         let Subcells { tree, split_masks } = decode_record(context.get_task_parameter(slot)?)?;
-        let [start, end] =
-            [piece.index, piece.index + 1].map(|index| (index * SUBCELL_COUNT).div_ceil(piece.count) as usize);
+        let is_first_piece = piece.list_row_cuts().all(|(_, cut)| cut.index == 0);
         let build_predicate = |shift: &ShiftRange| {
-            let null_predicate = (piece.index == 0).then(|| columns.build_null_predicate());
+            let null_predicate = is_first_piece.then(|| columns.build_null_predicate());
             Ok(unite_predicates(
                 tree.build_predicates(&columns, &[*shift], schema)?.drain(start..end).chain(null_predicate),
             ))

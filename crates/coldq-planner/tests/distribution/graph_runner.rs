@@ -5,7 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use coldq_encoding::{EncodedSlice, SliceBuffer, decode_slice};
 use coldq_protocol::schedule::{Observations, OutputSummary, ScheduledStage, StageKind, schedule_phase};
-use coldq_protocol::{DataSize, Piece, ProgramKind, StageGraph, TaskError, TaskExecutor, TaskIo, TaskRequest};
+use coldq_protocol::{
+    DataSize, Piece, ProgramKind, StageGraph, TaskError, TaskExecutor, TaskIo, TaskPiece, TaskRequest,
+};
 use datafusion::arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -20,7 +22,8 @@ type TaskOutputs = Vec<Vec<EncodedSlice>>;
 struct MemoryIo {
     stage: ScheduledStage,
     task_index: u32,
-    inputs: Vec<Vec<RecordBatch>>,
+    /// Of the piece that runs.
+    inputs: Mutex<Vec<Vec<RecordBatch>>>,
     /// Each output's slices, and the row count of each of its partitions.
     outputs: Mutex<Vec<(SliceBuffer, Vec<u64>)>>,
 }
@@ -29,7 +32,7 @@ struct MemoryIo {
 impl TaskIo for MemoryIo {
     fn read_input(&self, input_index: u32) -> BoxStream<'static, Result<RecordBatch, TaskError>> {
         // The reverse order exposes a plan that depends on the order of an exchange.
-        futures::stream::iter(self.inputs[input_index as usize].clone().into_iter().rev().map(Ok)).boxed()
+        futures::stream::iter(self.inputs.lock()[input_index as usize].clone().into_iter().rev().map(Ok)).boxed()
     }
 
     fn count_partitions(&self, output_index: u32) -> u32 {
@@ -82,7 +85,7 @@ struct FinishedStage {
     commits: Vec<(TaskOutputs, Vec<OutputSummary>)>,
 }
 
-/// Returns the result rows. Each task of a splittable stage runs as `piece_count` pieces.
+/// Returns the result rows. Each task that can be divided runs as `piece_count` pieces, of which the last is divided again.
 pub async fn run_graph(
     graph: &StageGraph,
     executor: &dyn TaskExecutor,
@@ -95,10 +98,16 @@ pub async fn run_graph(
         for stage in decide_phase(graph, &finished_stages) {
             let mut commits = Vec::new();
             for task_index in (0..stage.task_count).filter(|_| !stage.is_decision()) {
-                let io = Arc::new(create_io(graph, &finished_stages, &stage, task_index));
-                let count = if stage.is_splittable { piece_count } else { 1 };
-                for index in 0..count {
-                    let request = create_request(graph, &stage, task_index, Piece { first_position: 0, index, count });
+                let whole_task = TaskPiece { graph, stage: &stage, task_index, piece: Piece::WHOLE_TASK };
+                let io = Arc::new(create_io(whole_task));
+                let mut pieces = vec![Piece::WHOLE_TASK];
+                for _ in 0..2 * u32::from(piece_count > 1) {
+                    let piece = pieces.pop().unwrap();
+                    pieces.extend(TaskPiece { piece, ..whole_task }.divide_piece(piece_count, 0, &[]));
+                }
+                for piece in pieces {
+                    *io.inputs.lock() = read_inputs(&finished_stages, TaskPiece { piece, ..whole_task });
+                    let request = create_request(graph, &stage, task_index, piece);
                     let task = RunningTask {
                         stage_index: finished_stages.len(),
                         task_index: stage.get_range_index(task_index),
@@ -141,29 +150,29 @@ fn decide_phase(graph: &StageGraph, finished_stages: &[FinishedStage]) -> Vec<Sc
     }
 }
 
-fn create_io(
-    graph: &StageGraph,
-    finished_stages: &[FinishedStage],
-    stage: &ScheduledStage,
-    task_index: u32,
-) -> MemoryIo {
-    let inputs = stage.inputs.iter().map(|input| {
+fn read_inputs(finished_stages: &[FinishedStage], task: TaskPiece<'_>) -> Vec<Vec<RecordBatch>> {
+    let TaskPiece { graph, stage, .. } = task;
+    let inputs = stage.inputs.iter().enumerate().map(|(input_index, input)| {
         let (producer, output_index) = (&finished_stages[input.stage_index as usize], input.output_index as usize);
         let schema = &graph.describe_outputs(&producer.stage.kind)[output_index].schema;
-        let slice_indices = producer.stage.outputs[output_index].locate_slices(input.get_read(task_index));
+        let slice_indices = task.locate_slices(input_index, &producer.stage.outputs[output_index]);
         let read_slice = |(producer_index, slice_index): (u32, u32)| {
             let slice = &producer.commits[producer_index as usize].0[output_index][slice_index as usize];
             decode_slice(schema.clone(), slice.bytes.clone()).unwrap()
         };
-        input.list_producers(task_index).cartesian_product(slice_indices).flat_map(read_slice).collect()
+        task.list_producers(input_index).into_iter().cartesian_product(slice_indices).flat_map(read_slice).collect()
     });
+    inputs.collect()
+}
+
+fn create_io(TaskPiece { graph, stage, task_index, .. }: TaskPiece<'_>) -> MemoryIo {
     let outputs = std::iter::zip(&stage.outputs, graph.describe_outputs(&stage.kind)).map(|(output, description)| {
         (
             SliceBuffer::new(description.schema.clone(), output.slice_count),
             vec![0; description.partition_count as usize],
         )
     });
-    MemoryIo { stage: stage.clone(), task_index, inputs: inputs.collect(), outputs: Mutex::new(outputs.collect()) }
+    MemoryIo { stage: stage.clone(), task_index, inputs: Mutex::default(), outputs: Mutex::new(outputs.collect()) }
 }
 
 fn create_request(graph: &StageGraph, stage: &ScheduledStage, task_index: u32, piece: Piece) -> TaskRequest {

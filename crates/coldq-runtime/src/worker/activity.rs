@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coldq_protocol::Usage;
-use coldq_protocol::cost::LINK_BYTES_PER_SECOND;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -40,7 +39,6 @@ const MAX_ERROR_LENGTH: usize = 500;
 #[derive(Default)]
 pub struct RunningAttempts {
     attempts: Mutex<Vec<Weak<(TaskId, u32)>>>,
-    lagging_task: Mutex<Option<TaskId>>,
 }
 
 impl RunningAttempts {
@@ -52,18 +50,8 @@ impl RunningAttempts {
         attempt
     }
 
-    /// The worker reports a stall for as long as it runs `task`.
-    pub fn mark_lagging(&self, task: TaskId) {
-        *self.lagging_task.lock() = Some(task);
-    }
-
     fn list_attempts(&self) -> Vec<(TaskId, u32)> {
         self.attempts.lock().iter().filter_map(Weak::upgrade).map(|attempt| *attempt).collect()
-    }
-
-    fn is_any_lagging(&self) -> bool {
-        let lagging_task = *self.lagging_task.lock();
-        self.list_attempts().iter().any(|&(task, _)| Some(task) == lagging_task)
     }
 }
 
@@ -77,20 +65,6 @@ pub struct Sample {
     /// With the bytes of unfinished responses.
     usage: Usage,
     uploading_bytes: u64,
-}
-
-impl Sample {
-    /// Returns the larger of the fractions of a CPU and of a link that the worker has used since `earlier`. Waiting for a
-    /// core or for a throttled prefix counts as use, because a replacement would wait too.
-    pub fn compute_utilization(&self, earlier: &Self) -> f64 {
-        let usage = self.usage.add_scaled(&earlier.usage, -1.0);
-        if usage.throttled_request_count > 0 {
-            return 1.0;
-        }
-        let cpu_seconds = usage.cpu_seconds + self.run_queue_time.saturating_sub(earlier.run_queue_time).as_secs_f64();
-        let link_seconds = (usage.bytes_read + usage.bytes_written) as f64 / LINK_BYTES_PER_SECOND;
-        cpu_seconds.max(link_seconds) / (self.time - earlier.time).as_secs_f64()
-    }
 }
 
 pub struct ActivityMonitor {
@@ -169,11 +143,8 @@ impl ActivityMonitor {
             || self.transferred_at.max(self.blocked_since).elapsed() >= stall_duration * COMPUTATION_STALL_FACTOR;
         let forecast = worker.forecast.lock().clone();
         let mut forecast = forecast.lock();
-        // A split keeps the scanned rows, so it gets one heartbeat interval before the parent learns of the stall.
-        progress.is_stalled =
-            progress.is_stalled && !forecast.record_stall() || worker.running_attempts.is_any_lagging();
         // A replacement would discard the work of the helpers.
-        let is_dividing = worker.count_running_helpers() > 0;
+        let is_dividing = worker.is_dividing();
         progress.is_stalled &= !is_dividing;
         progress.is_fast = match self.cpu_percent {
             Some(40..) => Some(true),

@@ -1,9 +1,7 @@
 //! Runs a task: attempts it, repeats it after transient errors, and commits it.
 
-mod exchange_lag;
-
 use std::future::pending;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -11,7 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldq_protocol::schedule::StageKind;
 use coldq_protocol::{
-    AttemptKind, AttemptRecord, Piece, ProgramKind, TaskError, TaskIo, TaskMetrics, TaskProgress, TaskRequest,
+    AttemptKind, AttemptRecord, Piece, ProgramKind, TaskError, TaskIo, TaskMetrics, TaskPiece, TaskProgress,
+    TaskRequest,
 };
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -20,8 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::context::{Worker, WorkerEnd};
-use super::forecast::{Forecast, ProgressHistory, SharedForecast};
-use super::input::AttemptInputs;
+use super::input::{AttemptInputs, InputReports};
 use super::local_completion::LocalOutputs;
 use super::output::AttemptOutputs;
 use crate::commit_object::{SliceRecord, summarize_output};
@@ -63,14 +61,52 @@ impl AttemptOutput {
     }
 }
 
-struct AttemptIo {
-    inputs: AttemptInputs,
+/// The output of a piece, or of several in their order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PieceOutput {
+    pub output: AttemptOutput,
+    pub input_reports: InputReports,
+}
+
+impl PieceOutput {
+    /// `self` must cover the whole task.
+    pub fn finish_task(mut self) -> AttemptOutput {
+        self.input_reports.into_values().for_each(|report| self.output.report.merge_report(report));
+        self.output
+    }
+}
+
+/// One execution of a task or a piece in this process.
+pub struct Attempt {
+    pub task: TaskId,
+    pub piece: Piece,
+    pub kind: AttemptKind,
+    pub inputs: AttemptInputs,
     outputs: AttemptOutputs,
-    forecast: SharedForecast,
+    pub meter: OnceLock<Arc<dyn TaskProgress>>,
+}
+
+pub fn describe_piece(plan: &Plan, task: TaskId, piece: Piece) -> TaskPiece<'_> {
+    TaskPiece { graph: &plan.graph, stage: plan.get_stage(task.stage_index), task_index: task.task_index, piece }
+}
+
+impl Attempt {
+    /// See [`TaskPiece::divide_piece`].
+    pub fn divide_work(&self, plan: &Plan, mut max_count: u32, first_position: u64) -> Vec<Piece> {
+        let (piece, meter) = (describe_piece(plan, self.task, self.piece), self.meter.get());
+        if let Some(meter) = meter.filter(|_| piece.stage.is_splittable) {
+            max_count = max_count.min(meter.get_max_piece_count());
+        }
+        piece.divide_piece(
+            max_count,
+            first_position,
+            &meter.map_or_else(Vec::new, |meter| meter.list_sampled_partitions()),
+        )
+    }
 }
 
 #[async_trait]
-impl TaskIo for AttemptIo {
+impl TaskIo for Attempt {
     fn read_input(&self, input_index: u32) -> BoxStream<'static, Result<RecordBatch, TaskError>> {
         self.inputs.read_input(input_index)
     }
@@ -89,9 +125,7 @@ impl TaskIo for AttemptIo {
     }
 
     fn set_progress_meter(&self, meter: Arc<dyn TaskProgress>) {
-        if let forecast @ Forecast::Unknown = &mut *self.forecast.lock() {
-            *forecast = Forecast::Running(ProgressHistory::new(meter));
-        }
+        self.meter.set(meter).ok();
     }
 
     fn close_outputs(&self) -> Result<(), TaskError> {
@@ -107,12 +141,7 @@ impl Worker {
         tokio::select! {
             biased;
             () = self.wait_for_other_commit(task, may_be_committed) => {
-                // An attempt that was overtaken must not leave its prediction behind.
-                if mode == TaskMode::Own && self.committing_task.lock().is_none_or(|committing| committing < task) {
-                    *self.forecast.lock() = SharedForecast::default();
-                }
             }
-            never = self.watch_exchange_lag(task), if mode == TaskMode::Own => match never {},
             error = self.attempt_until_committed(task, mode) => if let Err(error) = error {
                 match self.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {}
             },
@@ -154,44 +183,33 @@ impl Worker {
         self.commit_task(task, output).await
     }
 
-    pub async fn compute_whole_task(
-        self: &Arc<Self>,
-        task: TaskId,
-        kind: AttemptKind,
-    ) -> Result<AttemptOutput, TaskError> {
-        match self.can_split(task) {
-            true => self.compute_splittable_attempt(task, kind).await,
-            false => self.compute_attempt(task, Piece::WHOLE_TASK, kind, None).await,
-        }
-    }
-
-    /// Reads its inputs from `local_outputs` if that is set, and otherwise from their commits.
+    /// Never divides the piece. Reads its inputs from `local_outputs` if that is set, and otherwise from their commits.
     pub async fn compute_attempt(
         self: &Arc<Self>,
         task: TaskId,
         piece: Piece,
         kind: AttemptKind,
         local_outputs: Option<Arc<LocalOutputs>>,
-    ) -> Result<AttemptOutput, TaskError> {
-        self.compute_forecast_attempt(task, piece, kind, local_outputs, SharedForecast::default()).await
+    ) -> Result<PieceOutput, TaskError> {
+        self.run_attempt(self.create_attempt(task, piece, kind, local_outputs)?).await
     }
 
-    pub async fn compute_forecast_attempt(
+    pub fn create_attempt(
         self: &Arc<Self>,
         task: TaskId,
         piece: Piece,
         kind: AttemptKind,
         local_outputs: Option<Arc<LocalOutputs>>,
-        forecast: SharedForecast,
-    ) -> Result<AttemptOutput, TaskError> {
-        let plan = &self.query.plan;
+    ) -> Result<Arc<Attempt>, TaskError> {
+        let (inputs, outputs) =
+            (AttemptInputs::new(self, task, piece, local_outputs), AttemptOutputs::new(self, task, piece)?);
+        Ok(Arc::new(Attempt { task, piece, kind, inputs, outputs, meter: OnceLock::new() }))
+    }
+
+    pub async fn run_attempt(self: &Arc<Self>, io: Arc<Attempt>) -> Result<PieceOutput, TaskError> {
+        let (plan, &Attempt { task, piece, kind, .. }) = (&self.query.plan, &*io);
         let (start_ms, initial_usage) = (self.query.get_timeline_ms(), self.measure_usage());
         let initial_queue_time = (self.query.platform.run_queue_meter)();
-        let io = Arc::new(AttemptIo {
-            forecast,
-            inputs: AttemptInputs::new(self, task, local_outputs),
-            outputs: AttemptOutputs::new(self, task, piece)?,
-        });
         let stage = plan.get_stage(task.stage_index);
         let is_manifest = stage.kind == StageKind::Manifest;
         let metrics = if is_manifest {
@@ -210,9 +228,6 @@ impl Worker {
             let _execution = self.execution_time.start_interval();
             self.executor.execute_task(request, io.clone()).await?
         };
-        if let forecast @ Forecast::Running(_) = &mut *io.forecast.lock() {
-            *forecast = Forecast::Finished { end_age: self.query.get_age() };
-        }
         let computed_ms = self.query.get_timeline_ms();
         let received = io.inputs.finish_reading();
         let mut written = io.outputs.finish_writing().await?;
@@ -232,7 +247,7 @@ impl Worker {
             inputs_committed_ms: received.last_commit_ms.max(start_ms),
             computed_ms,
             finish_ms: self.query.get_timeline_ms(),
-            wait_ms: io.inputs.get_wait_time().as_millis() as u32,
+            wait_ms: io.inputs.get_wait_and_download_times().0.as_millis() as u32,
             cpu_ms: (usage.cpu_seconds * 1e3) as u32,
             run_queue_ms: (self.query.platform.run_queue_meter)().saturating_sub(initial_queue_time).as_millis() as u32,
             bytes_read: usage.bytes_read,
@@ -240,11 +255,11 @@ impl Worker {
             output_byte_count: written.byte_count,
         };
         let task_ms = record.finish_ms.saturating_sub(start_ms).saturating_sub(record.wait_ms);
-        let mut report = Report::from_attempt(record, &metrics, plan.records_timeline && !is_manifest);
-        if (piece.first_position, piece.index) == (0, 0) {
-            report.merge_report(received.report);
-        }
-        Ok(AttemptOutput { outputs: written.outputs, report, task_ms })
+        let report = Report::from_attempt(record, &metrics, plan.records_timeline && !is_manifest);
+        Ok(PieceOutput {
+            output: AttemptOutput { outputs: written.outputs, report, task_ms },
+            input_reports: received.reports,
+        })
     }
 
     async fn load_blob(&self, blob_index: u32) -> Result<Bytes, TaskError> {

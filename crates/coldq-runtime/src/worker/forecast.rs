@@ -1,94 +1,152 @@
-//! Predicts how long the running task will still take, from the rate of its progress.
+//! Predicts the remaining time and work of an attempt from its own measured rate.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_protocol::TaskProgress;
+use coldq_protocol::WorkCount;
+use coldq_protocol::cost::LINK_BYTES_PER_SECOND;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 /// A shorter observation mostly shows the latency of single requests.
-const MIN_OBSERVATION_DURATION: Duration = Duration::from_millis(500);
-/// A task without progress is taken to need this multiple of the time for which it has run.
-const MAX_EXTRAPOLATION_FACTOR: f64 = 10.0;
+const MIN_OBSERVATION_SECONDS: f64 = 0.39;
+/// No prediction exceeds this multiple of the time for which the attempt has run.
+const MAX_EXTRAPOLATION_FACTOR: f64 = 30.0;
+/// A new worker starts with a burst allowance, and moves its first bytes at about this rate.
+const BURST_BYTES_PER_SECOND: f64 = 3.0 * LINK_BYTES_PER_SECOND;
+/// A worker is contended if it waits for a core for this fraction of the time.
+const MIN_CONTENDED_FRACTION: f64 = 0.25;
+/// A worker is slow if, for this fraction of the time, it is ready to compute but neither runs nor waits for a core.
+const MIN_STOPPED_FRACTION: f64 = 0.35;
 /// A worker that waits for a core speeds up by about this factor when its neighbors end.
 pub const CONTENTION_FACTOR: u32 = 2;
 
 pub type SharedForecast = Arc<Mutex<Forecast>>;
 
+/// What a worker's heartbeats know about its own task.
 #[derive(Default)]
 pub enum Forecast {
     #[default]
     Unknown,
-    Running(ProgressHistory),
-    /// Helpers compute the rest.
-    Split,
-    /// `end_age` is the query's age at the end of the computation.
-    Finished {
-        end_age: Duration,
-    },
-}
-
-pub struct ProgressHistory {
-    pub meter: Arc<dyn TaskProgress>,
-    /// Set once the worker has stalled. The rows that it has scanned are then worth a split at once.
-    pub has_stalled: bool,
-    /// The time of the first progress above zero. The wait for the first bytes must not lower the rate.
-    pub started_at: Option<Instant>,
-    /// Times and fractions that cover the second half of the time since `started_at`.
-    samples: VecDeque<(Instant, f64)>,
-}
-
-impl ProgressHistory {
-    pub fn new(meter: Arc<dyn TaskProgress>) -> Self {
-        Self { meter, has_stalled: false, started_at: None, samples: VecDeque::new() }
-    }
-
-    /// Takes a sample. Returns `None` if the time is unknown.
-    pub fn predict_remaining_time(&mut self) -> Option<Duration> {
-        let (now, fraction) = (Instant::now(), Some(self.meter.compute_fraction()).filter(|&fraction| fraction > 0.0)?);
-        let running_time = now - *self.started_at.get_or_insert(now);
-        self.samples.push_back((now, fraction));
-        // A stop shows in the mean rate only late. It is expected to last as long again.
-        let unchanged_samples = self.samples.iter().rev().take_while(|sample| sample.1 == fraction);
-        let idle_time = unchanged_samples.last().map_or(Duration::ZERO, |&(time, _)| now - time);
-        let window = (running_time / 2).max(MIN_OBSERVATION_DURATION * 2);
-        while self.samples.get(1).is_some_and(|&(time, _)| now - time >= window) {
-            self.samples.pop_front();
-        }
-        let (first_time, first_fraction) = self.samples[0];
-        let duration = Some(now - first_time).filter(|&duration| duration >= MIN_OBSERVATION_DURATION)?;
-        let seconds =
-            duration.as_secs_f64() * (1.0 - fraction).max(0.0) / (fraction - first_fraction).max(f64::EPSILON);
-        Some(
-            idle_time.saturating_sub(MIN_OBSERVATION_DURATION)
-                + Duration::from_secs_f64(seconds.min(running_time.as_secs_f64() * MAX_EXTRAPOLATION_FACTOR)),
-        )
-    }
+    /// Has the query's age at the predicted end.
+    Running(Option<Duration>),
 }
 
 impl Forecast {
     /// Returns the query's age at the end of the task, if the query now has `age`.
     pub fn predict_end_age(&mut self, age: Duration) -> Option<Duration> {
-        match self {
-            Self::Unknown | Self::Split => None,
-            Self::Running(history) => {
-                // Peers would take a lower bound for an early end, and conclude that they lag.
-                let max_time = history.started_at.map(|time| time.elapsed().mul_f64(MAX_EXTRAPOLATION_FACTOR - 1.0));
-                Some(age + history.predict_remaining_time().filter(|&time| Some(time) < max_time)?)
-            }
-            Self::Finished { end_age } => Some(*end_age),
-        }
+        if let Self::Running(end_age) = self { Some(age.max((*end_age)?)) } else { None }
+    }
+}
+
+/// Cumulative figures of one attempt and its process.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct RateSample {
+    /// Without the time in which the attempt only waited for producers.
+    pub seconds: f64,
+    pub cpu_seconds: f64,
+    pub run_queue_seconds: f64,
+    /// See [`coldq_protocol::TaskExecutor::get_active_time`].
+    pub active_seconds: f64,
+    pub received_bytes: f64,
+    /// Of the scans, the exchange inputs and the blocking operators.
+    pub counts: [WorkCount; 3],
+}
+
+impl RateSample {
+    /// Returns the time that a healthy worker needs for the work since `earlier`, on a link of `bytes_per_second`.
+    fn compute_work_seconds(&self, earlier: &Self, bytes_per_second: f64) -> f64 {
+        let link_seconds = (self.received_bytes - earlier.received_bytes) / bytes_per_second;
+        link_seconds.max(self.cpu_seconds - earlier.cpu_seconds).min(self.seconds - earlier.seconds)
+    }
+}
+
+/// Work is the time that a healthy worker needs if it waits for nothing.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Estimate {
+    pub running_seconds: f64,
+    /// On this worker.
+    pub remaining_seconds: f64,
+    /// The part of `remaining_seconds` that is a guess from the time without progress.
+    pub idle_seconds: f64,
+    pub remaining_work_seconds: f64,
+    pub finished_work_seconds: f64,
+    /// The work before the first scanned row, such as building a hash table.
+    pub setup_seconds: f64,
+    /// The fraction of the work that remains if its bytes move at a new worker's burst rate.
+    pub burst_fraction: f64,
+    /// False if `remaining_seconds` is only a guess from the time without progress.
+    pub has_rate: bool,
+    pub is_contended: bool,
+    pub is_slow: bool,
+}
+
+pub struct RateHistory {
+    first: RateSample,
+    /// They cover the second half of the attempt, and at least a second.
+    samples: VecDeque<RateSample>,
+    /// The `seconds` of the latest sample with progress.
+    advanced_seconds: f64,
+    setup_seconds: Option<f64>,
+}
+
+impl RateHistory {
+    pub fn new(first: RateSample) -> Self {
+        Self { first, samples: VecDeque::from([first]), advanced_seconds: first.seconds, setup_seconds: None }
     }
 
-    /// Returns true if the task has scanned rows, and has not stalled before.
-    pub fn record_stall(&mut self) -> bool {
-        match self {
-            Self::Running(history) if history.started_at.is_some() => {
-                !std::mem::replace(&mut history.has_stalled, true)
-            }
-            _ => false,
+    /// Returns the time until the counter `index` completes, if it has advanced for long enough to tell.
+    fn extrapolate_count(&self, index: usize) -> Option<f64> {
+        // The wait for the first rows must not lower the rate.
+        let first = self.samples.iter().find(|sample| sample.counts[index].completed > 0.0)?;
+        let WorkCount { completed, total } = self.samples.back()?.counts[index];
+        // Nor must the time since the latest of a few large steps.
+        let last = self.samples.iter().find(|sample| sample.counts[index].completed == completed)?;
+        let seconds = last.seconds - first.seconds;
+        let advance = completed - first.counts[index].completed;
+        (seconds >= MIN_OBSERVATION_SECONDS && advance > 0.0).then(|| seconds * (total - completed).max(0.0) / advance)
+    }
+
+    pub fn add_sample(&mut self, sample: RateSample) -> Estimate {
+        let previous = self.samples.back().copied().unwrap_or(self.first);
+        if sample.counts.map(|count| count.completed) != previous.counts.map(|count| count.completed) {
+            self.advanced_seconds = sample.seconds;
+        }
+        if sample.counts[0].completed > 0.0 {
+            self.setup_seconds.get_or_insert(previous.compute_work_seconds(&self.first, BURST_BYTES_PER_SECOND));
+        }
+        self.samples.push_back(sample);
+        let running_seconds = sample.seconds - self.first.seconds;
+        while self.samples.get(1).is_some_and(|next| sample.seconds - next.seconds >= (running_seconds / 2.0).max(1.0))
+        {
+            self.samples.pop_front();
+        }
+        let oldest = self.samples[0];
+        let seconds = (sample.seconds - oldest.seconds).max(MIN_OBSERVATION_SECONDS);
+        let rate_seconds = (0..sample.counts.len()).filter_map(|index| self.extrapolate_count(index)).reduce(f64::max);
+        // A stall, or an operator that reports nothing, is expected to last as long again.
+        let idle_seconds = (sample.seconds - self.advanced_seconds - MIN_OBSERVATION_SECONDS / 2.0).max(0.0);
+        let remaining_seconds =
+            idle_seconds + rate_seconds.unwrap_or(0.0).min(running_seconds * MAX_EXTRAPOLATION_FACTOR);
+        let run_queue_seconds = sample.run_queue_seconds - oldest.run_queue_seconds;
+        let stopped_seconds = sample.active_seconds
+            - oldest.active_seconds
+            - (sample.cpu_seconds - oldest.cpu_seconds)
+            - run_queue_seconds;
+        let is_slow = stopped_seconds > MIN_STOPPED_FRACTION * seconds;
+        let bytes_per_second = if is_slow { BURST_BYTES_PER_SECOND } else { LINK_BYTES_PER_SECOND };
+        let work_seconds = sample.compute_work_seconds(&oldest, bytes_per_second).max(f64::EPSILON);
+        Estimate {
+            running_seconds,
+            idle_seconds,
+            remaining_seconds,
+            remaining_work_seconds: remaining_seconds * work_seconds / seconds,
+            finished_work_seconds: sample.compute_work_seconds(&self.first, bytes_per_second),
+            setup_seconds: self.setup_seconds.unwrap_or(0.0),
+            burst_fraction: sample.compute_work_seconds(&oldest, BURST_BYTES_PER_SECOND) / work_seconds,
+            has_rate: rate_seconds.is_some(),
+            is_contended: run_queue_seconds > MIN_CONTENDED_FRACTION * seconds,
+            is_slow,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: a stream ends only after the slice of every producer of its group was read from that producer's commit,
 //! and matched its checksums and its row count. A missing commit is waited for, and never taken for an empty one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use coldq_aws::{GetOptions, ObjectLocation};
 use coldq_encoding::{ExchangeError, SliceDecoder};
-use coldq_protocol::{ResultPart, TaskError};
+use coldq_protocol::{Piece, ResultPart, TaskError, WorkCount};
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream};
@@ -25,6 +25,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::attempt::describe_piece;
 use super::context::Worker;
 use super::local_completion::LocalOutputs;
 use super::readiness::FoundCommit;
@@ -43,12 +44,32 @@ const MAX_EXTRA_READ_BYTES: u64 = 32 << 10;
 /// What the producers' records hold besides rows.
 #[derive(Default)]
 pub struct Received {
-    pub report: Report,
+    /// By input index and producer. A second read of an input, or another piece, must not add them again.
+    pub reports: InputReports,
     /// By producer.
     pub result_parts: BTreeMap<u32, Vec<ResultPart>>,
     pub last_commit_ms: u32,
-    /// The input indices and producers of the reports. An input that is read again must not add them again.
-    seen_producers: BTreeSet<(u32, u32)>,
+}
+
+pub type InputReports = BTreeMap<(u32, u32), Report>;
+
+/// The progress of one stream.
+#[derive(Default)]
+struct ReadProgress {
+    producer_count: usize,
+    slice_count: usize,
+    /// The producers whose records have arrived, and the rows and bytes that those hold or refer to.
+    known_producer_count: usize,
+    known_row_count: u64,
+    known_byte_count: u64,
+    decoded_row_count: u64,
+}
+
+impl ReadProgress {
+    /// Extends a count of the known producers to all.
+    fn extrapolate_count(&self, count: u64) -> f64 {
+        count as f64 * self.producer_count as f64 / self.known_producer_count.max(1) as f64
+    }
 }
 
 struct SharedState {
@@ -56,6 +77,9 @@ struct SharedState {
     local_outputs: Option<Arc<LocalOutputs>>,
     received: Mutex<Received>,
     wait_time: Stopwatch,
+    download_time: Stopwatch,
+    /// One entry for each stream that was opened.
+    progress: Mutex<Vec<Arc<Mutex<ReadProgress>>>>,
     request_permits: Semaphore,
 }
 
@@ -67,9 +91,13 @@ pub struct AttemptInputs {
 }
 
 impl AttemptInputs {
-    pub fn new(worker: &Arc<Worker>, task: TaskId, local_outputs: Option<Arc<LocalOutputs>>) -> Self {
+    pub fn new(worker: &Arc<Worker>, task: TaskId, piece: Piece, local_outputs: Option<Arc<LocalOutputs>>) -> Self {
         let plan = &worker.query.plan;
-        let inputs = plan.list_inputs(task).into_iter().map(|source| {
+        let inputs = plan.list_inputs(task).into_iter().enumerate().map(|(input_index, source)| {
+            let output = &plan.get_stage(source.stage_index).outputs[source.output_index as usize];
+            let piece = describe_piece(plan, task, piece);
+            let (producers, slices) = (piece.list_producers(input_index), piece.locate_slices(input_index, output));
+            let source = InputSource { producers, slices, ..source };
             let outputs = plan.graph.describe_outputs(&plan.get_stage(source.stage_index).kind);
             let schema = outputs[source.output_index as usize].schema.clone();
             (source, schema)
@@ -79,6 +107,8 @@ impl AttemptInputs {
             local_outputs,
             received: Mutex::default(),
             wait_time: Stopwatch::default(),
+            download_time: Stopwatch::default(),
+            progress: Mutex::default(),
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
         };
         let this = Self { shared: Arc::new(shared), inputs: inputs.collect(), prefetched_streams: Mutex::default() };
@@ -96,8 +126,25 @@ impl AttemptInputs {
         prefetched_stream.unwrap_or_else(|| self.open_stream(index)).boxed()
     }
 
-    pub fn get_wait_time(&self) -> Duration {
-        self.shared.wait_time.get_total()
+    /// Returns how long the executor has waited while a producer was missing, and how long any download has run.
+    pub fn get_wait_and_download_times(&self) -> (Duration, Duration) {
+        (self.shared.wait_time.get_total(), self.shared.download_time.get_total())
+    }
+
+    fn sum_streams(&self, get_value: impl Fn(&ReadProgress) -> f64) -> f64 {
+        self.shared.progress.lock().iter().map(|progress| get_value(&progress.lock())).sum()
+    }
+
+    pub fn count_rows(&self) -> WorkCount {
+        WorkCount {
+            completed: self.sum_streams(|stream| stream.decoded_row_count as f64),
+            total: self.sum_streams(|stream| stream.extrapolate_count(stream.known_row_count)),
+        }
+    }
+
+    /// Returns what a piece reads that has one slice of each input.
+    pub fn estimate_bytes_per_slice(&self) -> f64 {
+        self.sum_streams(|stream| stream.extrapolate_count(stream.known_byte_count) / stream.slice_count.max(1) as f64)
     }
 
     pub fn finish_reading(&self) -> Received {
@@ -110,7 +157,11 @@ impl AttemptInputs {
         let (sender, receiver) = unbounded();
         let max_buffered_bytes = self.shared.worker.query.platform.max_buffered_bytes / self.inputs.len();
         let are_producers_committed = Arc::new(AtomicBool::new(false));
+        let (producer_count, slice_count) = (source.producers.len(), source.slices.len());
+        let progress = Arc::new(Mutex::new(ReadProgress { producer_count, slice_count, ..ReadProgress::default() }));
+        self.shared.progress.lock().push(progress.clone());
         let fetcher = Fetcher {
+            progress: progress.clone(),
             shared: self.shared.clone(),
             source,
             sender,
@@ -121,6 +172,7 @@ impl AttemptInputs {
         InputStream {
             fetch_result: Some(self.shared.worker.scope.spawn_future(fetcher.fetch_input())),
             shared: self.shared.clone(),
+            progress,
             schema,
             receiver,
             are_producers_committed,
@@ -141,6 +193,7 @@ struct Frames {
 }
 
 struct Fetcher {
+    progress: Arc<Mutex<ReadProgress>>,
     shared: Arc<SharedState>,
     source: InputSource,
     sender: UnboundedSender<Frames>,
@@ -251,6 +304,14 @@ impl Fetcher {
         let (mut chunks, mut row_count) = (Vec::new(), 0);
         for (slice_index, SliceRecord { mut header, data, .. }) in records {
             self.record_header(producer, slice_index, &mut header);
+            let mut progress = self.progress.lock();
+            progress.known_producer_count += usize::from(slice_index == self.source.slices.start);
+            progress.known_row_count += header.row_count + header.shared_row_count;
+            progress.known_byte_count += data.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+            for Extent { range, row_count, .. } in &header.extents {
+                progress.known_row_count += row_count;
+                progress.known_byte_count += range.end - range.start;
+            }
             chunks.extend(data);
             row_count += header.row_count;
             remainder.shared_row_count += header.shared_row_count;
@@ -305,6 +366,7 @@ impl Fetcher {
         }
         let permit_count = range.end.saturating_sub(range.start).min(self.max_buffered_bytes) as u32;
         let memory = self.memory_permits.clone().acquire_many_owned(permit_count).await.ok();
+        let _download = self.shared.download_time.start_interval();
         let head_end = range.end.min(head.len() as u64);
         let head_chunk = (range.start < head_end).then(|| head.slice(range.start as usize..head_end as usize));
         let starts = (range.start.max(head_end)..range.end).step_by(RANGE_BYTES as usize);
@@ -326,11 +388,8 @@ impl Fetcher {
         }
         if let Some(report) = header.report.take() {
             let reader = worker.query.plan.find_report_reader(producer, self.source.output_index, slice_index);
-            let mut received = self.shared.received.lock();
-            if reader == Some((self.source.consumer, self.source.input_index))
-                && received.seen_producers.insert((self.source.input_index, producer.task_index))
-            {
-                received.report.merge_report(*report);
+            if reader == Some((self.source.consumer, self.source.input_index)) {
+                self.shared.received.lock().reports.insert((self.source.input_index, producer.task_index), *report);
             }
         }
         if !header.result_parts.is_empty() {
@@ -349,6 +408,7 @@ impl Fetcher {
 
 /// Decodes on the executor's thread what a [`Fetcher`] reads on the invocation's.
 struct InputStream {
+    progress: Arc<Mutex<ReadProgress>>,
     shared: Arc<SharedState>,
     schema: SchemaRef,
     receiver: UnboundedReceiver<Frames>,
@@ -415,6 +475,9 @@ impl Stream for InputStream {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let poll = self.poll_next_batch(context);
+        if let Poll::Ready(Ok(Some(batch))) = &poll {
+            self.progress.lock().decoded_row_count += batch.num_rows() as u64;
+        }
         let is_waiting = poll.is_pending() && !self.are_producers_committed.load(Ordering::Relaxed);
         let start_waiting = || [self.shared.wait_time.start_interval(), self.shared.worker.wait_time.start_interval()];
         self.wait_guards = is_waiting.then(start_waiting);

@@ -20,7 +20,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tokio::time::timeout;
 
-use super::attempt::AttemptOutput;
+use super::attempt::{AttemptOutput, PieceOutput};
 use super::context::Worker;
 use super::memory_sharing::MAX_REPLACED_GENERATION;
 use super::readiness::FoundCommit;
@@ -208,6 +208,7 @@ impl Worker {
         let plan = &self.query.plan;
         let compute_task = |task, outputs: &Arc<LocalOutputs>| {
             self.compute_attempt(task, Piece::WHOLE_TASK, AttemptKind::Planned, Some(outputs.clone()))
+                .map_ok(PieceOutput::finish_task)
         };
         self.memory_sharing.record_speculative_attempt();
         let mut outputs = Arc::new(outputs);

@@ -42,6 +42,7 @@ use tracing::Instrument;
 use self::attempt::TaskMode;
 use self::context::{Worker, WorkerEnd};
 use self::scope::Scope;
+pub use self::stopwatch::Stopwatch;
 use crate::error::convert_to_failure;
 use crate::heartbeat::WorkerState;
 use crate::plan::{Invocation, Phase, Reply, Role, TaskId};

@@ -28,6 +28,7 @@ const TARGET_SEGMENT_BYTES: usize = 4 << 20;
 const MAX_STAGE_READ_COUNT: u64 = 80_000;
 const MIN_EXTENT_BYTES: usize = 256 << 10;
 /// Whatever a piece leaves in its record travels in the helper's response, and is then uploaded by the task's worker.
+/// More than eight pieces share eight times this, since a response also has the pieces of its piece.
 const MAX_PIECE_INLINE_BYTES: usize = 256 << 10;
 /// Small result files travel inside the commits and the outcome, which saves a PUT and a GET.
 const MAX_INLINE_FILE_BYTES: usize = 512 << 10;
@@ -134,7 +135,11 @@ fn compute_flush_limits(
     };
     FlushLimits {
         while_running_bytes,
-        at_finish_bytes: if piece != Piece::WHOLE_TASK { MAX_PIECE_INLINE_BYTES } else { at_finish_bytes },
+        at_finish_bytes: if piece != Piece::WHOLE_TASK {
+            MAX_PIECE_INLINE_BYTES / piece.estimate_piece_count().div_ceil(8) as usize
+        } else {
+            at_finish_bytes
+        },
     }
 }
 
@@ -154,7 +159,7 @@ impl AttemptOutputs {
             });
             state.written.outputs.push(vec![SliceRecord::default(); count_records(output) as usize]);
         }
-        let inline_share = MAX_INLINE_RESULT_BYTES / stage.task_count as usize / piece.count as usize;
+        let inline_share = MAX_INLINE_RESULT_BYTES / stage.task_count as usize / piece.estimate_piece_count() as usize;
         Ok(Self {
             worker: worker.clone(),
             stage_index: task.stage_index,

@@ -1,114 +1,194 @@
-//! Gives the remaining rows of a lagging task to helpers.
+//! Gives the work of a lagging attempt to helpers.
 //!
-//! The worker stops its scan, and invokes one helper for each piece of the rows that it has not reached. A helper returns
-//! its output in its response. If the scan cannot stop, the pieces cover the whole task and race the worker.
+//! The worker invokes one helper for each piece. A helper stores large output under its own attempt ID, returns the rest
+//! in its response, and may divide its piece in the same way. If the attempt's scan can stop, the pieces have the rows
+//! that it has not reached. Otherwise they cover all its work, and race it.
 //!
-//! Invariant: the commit holds each row once. Only this attempt knows where its scan stopped, it takes one output for
-//! each piece, and nothing else ever reads a piece.
+//! Invariant: the commit holds each row once. Only this attempt knows its pieces and where its scan stopped, it takes one
+//! output for each piece, and nothing else ever reads a piece.
 
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_aws::CloudErrorKind;
+use coldq_protocol::schedule::StageKind;
 use coldq_protocol::{AttemptKind, Piece, TaskError, Usage, decode_record};
+use futures::future::select;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::attempt::AttemptOutput;
+use super::attempt::{Attempt, AttemptOutput, PieceOutput};
 use super::context::{Worker, WorkerEnd};
 use super::forecast::{Forecast, SharedForecast};
 use super::split_policy::SplitPlan;
 use crate::error::convert_to_failure;
-use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
 use crate::plan::{Reply, Role, TaskId, decode_blob, encode_blob};
 use crate::worker_census::START_DELAY;
 
 /// After this multiple of the time that three quarters of the pieces took, a second helper and the worker compute a missing one.
 const OVERDUE_FACTOR: f64 = 1.4;
 
+/// A worker whose own attempt still runs calls a third helper instead, after this multiple of that time.
+const LAST_CALL_FACTOR: f64 = 2.5;
+
 /// One invocation of a helper, whose usage counts as its worker's.
 pub struct HelperCall {
     started_at: Instant,
+    /// After this time the helper is probably stalled too.
+    expires_at: Instant,
     /// When the worker stopped waiting for the response.
     abandoned_at: Option<Instant>,
     usage: Option<Usage>,
 }
 
-/// Marks all calls as abandoned when it is dropped.
-struct CallGuard<'a>(&'a Worker);
+/// Calls its function when it is dropped.
+struct DropGuard<F: FnMut()>(F);
 
-impl Drop for CallGuard<'_> {
+impl<F: FnMut()> Drop for DropGuard<F> {
     fn drop(&mut self) {
-        self.0.helpers.lock().iter_mut().for_each(|call| _ = call.abandoned_at.get_or_insert_with(Instant::now));
+        self.0();
     }
 }
 
 impl Worker {
-    pub async fn compute_splittable_attempt(
+    pub async fn compute_whole_task(
         self: &Arc<Self>,
         task: TaskId,
         kind: AttemptKind,
     ) -> Result<AttemptOutput, TaskError> {
+        Ok(self.compute_divisible_piece(task, Piece::WHOLE_TASK, kind).await?.finish_task())
+    }
+
+    fn may_divide(&self, &Attempt { task, piece, kind, .. }: &Attempt) -> bool {
+        let plan = &self.query.plan;
+        // The coordinators that race the owner are its backups already.
+        let is_racing = kind == AttemptKind::Planned && plan.get_owner(task) != self.index;
+        plan.policy.max_piece_count > 1
+            // The reported cost of a query whose stages each have one task would leave out or repeat its helpers.
+            && (plan.list_stages().any(|(_, stage)| stage.task_count > 1) || plan.policy.forces_division)
+            && piece.can_add_cut()
+            && !is_racing
+            && plan.get_stage(task.stage_index).kind != StageKind::Manifest
+    }
+
+    async fn compute_divisible_piece(
+        self: &Arc<Self>,
+        task: TaskId,
+        piece: Piece,
+        kind: AttemptKind,
+    ) -> Result<PieceOutput, TaskError> {
+        let (plan, attempt) = (&self.query.plan, self.create_attempt(task, piece, kind, None)?);
+        let mut own_output = self.run_attempt(attempt.clone()).boxed();
+        if !self.may_divide(&attempt) {
+            return own_output.await;
+        }
         let forecast = SharedForecast::default();
         if kind != AttemptKind::Stolen {
             *self.forecast.lock() = forecast.clone();
         }
-        let mut attempt = pin!(self.compute_forecast_attempt(task, Piece::WHOLE_TASK, kind, None, forecast.clone()));
-        let plan = tokio::select! {
-            biased;
-            output = &mut attempt => return output,
-            plan = self.wait_until_lagging(task, kind, &forecast) => plan,
-        };
-        let stop_position = match std::mem::replace(&mut *forecast.lock(), Forecast::Split) {
-            Forecast::Running(history) => history.meter.stop_scan(),
-            _ => None,
-        };
-        let _calls = CallGuard(self);
-        let pieces = self.compute_pieces(task, stop_position.unwrap_or(0), plan).boxed();
-        let output = if stop_position.is_some() {
-            let (own_output, pieces) = futures::try_join!(attempt, pieces)?;
-            merge_outputs(task, std::iter::once(own_output).chain(pieces))
-        } else {
-            tokio::select! {
-                biased;
-                output = attempt => output?,
-                pieces = pieces => merge_outputs(task, pieces?),
+        let forced_plan = self.draw_forced_plan(&attempt);
+        let wait_for_plan = async {
+            let _reset = DropGuard(|| *forecast.lock() = Forecast::Unknown);
+            match forced_plan {
+                Some((delay, split)) => {
+                    sleep(delay).await;
+                    split
+                }
+                None => self.wait_until_lagging(&attempt, &forecast).await,
             }
         };
-        *forecast.lock() = Forecast::Finished { end_age: self.query.get_age() };
-        Ok(output)
+        let (split, is_running) = tokio::select! {
+            biased;
+            output = &mut own_output => match forced_plan {
+                Some((_, split)) if output.is_ok() => (split, false),
+                _ => return output,
+            },
+            split = wait_for_plan => (split, true),
+        };
+        let meter = attempt.meter.get().filter(|_| is_running && plan.get_stage(task.stage_index).is_splittable);
+        let stop_position = meter.and_then(|meter| meter.stop_scan());
+        let pieces = attempt.divide_work(plan, split.piece_count, stop_position.unwrap_or(0));
+        let is_raced = stop_position.is_none() && forced_plan.is_none();
+        let outputs = Box::pin(async {
+            let helper_count = match forced_plan {
+                Some(_) => self.acquire_helpers(split.piece_count).await,
+                None => split.helper_count,
+            };
+            self.compute_pieces(task, &pieces, SplitPlan { helper_count, ..split }, is_raced).await
+        });
+        drop(attempt);
+        if stop_position.is_some() {
+            let (own_output, outputs) = futures::try_join!(own_output, outputs)?;
+            return Ok(merge_outputs(task, std::iter::once(own_output).chain(outputs)));
+        }
+        if !is_raced {
+            own_output = pending().boxed();
+        }
+        tokio::select! {
+            biased;
+            output = own_output => output,
+            outputs = outputs => Ok(merge_outputs(task, outputs?)),
+        }
     }
 
-    /// Returns the outputs in the order of their rows.
+    /// Returns a delay and a plan if [`crate::Policy::forces_division`] applies to `attempt`.
+    fn draw_forced_plan(&self, attempt: &Attempt) -> Option<(Duration, SplitPlan)> {
+        let (plan, draw_number) =
+            (&self.query.plan, |count: u32| self.query.platform.draw_random_bits() as u32 % count);
+        let is_forced = plan.policy.forces_division
+            && draw_number(attempt.piece.estimate_piece_count().pow(2)) == 0
+            && attempt.divide_work(plan, 2, 0).len() > 1;
+        is_forced.then(|| {
+            (
+                Duration::from_millis(1 << draw_number(10)),
+                SplitPlan { piece_count: 2 + draw_number(2), helper_count: 0, seconds: 1.0 },
+            )
+        })
+    }
+
+    /// Returns the outputs in the order of `pieces`. Unless the own attempt
+    /// `is_raced`, the worker computes those that no helper returns.
     async fn compute_pieces(
         self: &Arc<Self>,
         task: TaskId,
-        first_position: u64,
-        SplitPlan { piece_count: count, duration }: SplitPlan,
-    ) -> Result<Vec<AttemptOutput>, TaskError> {
+        pieces: &[Piece],
+        SplitPlan { helper_count, seconds, .. }: SplitPlan,
+        is_raced: bool,
+    ) -> Result<Vec<PieceOutput>, TaskError> {
+        let (count, duration) = (pieces.len() as u32, Duration::from_secs_f64(seconds));
         let (started_at, quorum_duration, local_lock) =
             (Instant::now(), SetOnce::<Duration>::new(), tokio::sync::Mutex::new(()));
-        let wait_until_overdue =
-            async || sleep_until(started_at + quorum_duration.wait().await.mul_f64(OVERDUE_FACTOR)).await;
-        let permits = Vec::from_iter(
-            (0..count.div_ceil(HELPERS_PER_PERMIT)).map(|_| self.query.acquire_permit(PermitKind::Helpers).shared()),
-        );
-        let invoke_helper =
-            async |piece: Piece| match permits[(piece.index / HELPERS_PER_PERMIT) as usize].clone().await {
-                true => self.invoke_helper(task, piece).await,
-                false => None,
+        let wait_until_overdue = async |factor: f64| {
+            sleep_until(started_at + quorum_duration.wait().await.mul_f64(OVERDUE_FACTOR * factor)).await;
+        };
+        let compute_piece = async |index: u32| {
+            let (piece, has_failed) = (pieces[index as usize], SetOnce::new());
+            let invoke_helper = async || {
+                if index < helper_count {
+                    self.invoke_helper(task, piece, started_at + duration.mul_f64(OVERDUE_FACTOR * LAST_CALL_FACTOR))
+                        .await
+                } else {
+                    None
+                }
             };
-        let compute_piece = async |index| {
-            let (piece, has_failed) = (Piece { first_position, index, count }, SetOnce::new());
-            let first_call = invoke_helper(piece).inspect(|_| _ = has_failed.set(()));
-            let second_call = wait_until_overdue().then(|()| invoke_helper(piece));
-            let compute_locally = async {
-                futures::future::select(pin!(has_failed.wait()), pin!(timeout(duration * 2, wait_until_overdue())))
-                    .await;
+            let first_call = invoke_helper().inspect(|_| _ = has_failed.set(()));
+            let second_call = wait_until_overdue(1.0).then(|()| invoke_helper());
+            let replace_helper = async {
+                if is_raced {
+                    select(pin!(has_failed.wait()), pin!(wait_until_overdue(LAST_CALL_FACTOR))).await;
+                    let may_invoke =
+                        !self.query.is_launch_throttled.load(Ordering::Relaxed) && self.acquire_helpers(1).await > 0;
+                    if may_invoke && let Some(output) = invoke_helper().await {
+                        return Ok(output);
+                    }
+                    return pending().await;
+                }
+                select(pin!(has_failed.wait()), pin!(timeout(duration * 2, wait_until_overdue(1.0)))).await;
                 let _one_at_a_time = local_lock.lock().await;
                 self.memory_sharing.record_speculative_attempt();
                 self.compute_attempt(task, piece, AttemptKind::Piece, None).await
@@ -117,11 +197,14 @@ impl Worker {
                 biased;
                 Some(output) = first_call => Ok((index, output)),
                 Some(output) = second_call => Ok((index, output)),
-                output = compute_locally => output.map(|output| (index, output)),
+                output = replace_helper => output.map(|output| (index, output)),
             }
         };
         let mut pieces: FuturesUnordered<_> = (0..count).map(&compute_piece).collect();
         let mut outputs = Vec::new();
+        if count == 1 {
+            quorum_duration.set(duration.mul_f64(OVERDUE_FACTOR)).ok();
+        }
         while let Some(output) = pieces.try_next().await? {
             outputs.push(output);
             if outputs.len() as u32 >= count * 3 / 4 {
@@ -133,25 +216,31 @@ impl Worker {
     }
 
     /// Returns `None` if the helper is refused or fails.
-    async fn invoke_helper(&self, task: TaskId, piece: Piece) -> Option<AttemptOutput> {
+    async fn invoke_helper(&self, task: TaskId, piece: Piece, expires_at: Instant) -> Option<PieceOutput> {
         if self.query.is_launch_throttled.load(Ordering::Relaxed) {
             return None;
         }
         let call_index = {
             let mut calls = self.helpers.lock();
-            calls.push(HelperCall { started_at: Instant::now(), abandoned_at: None, usage: None });
+            calls.push(HelperCall { started_at: Instant::now(), expires_at, abandoned_at: None, usage: None });
             calls.len() - 1
         };
+        let _call = DropGuard(|| self.helpers.lock()[call_index].abandoned_at = Some(Instant::now()));
         let reply = match self.query.invoke_worker(self.index, self.generation, Role::Helper { task, piece }, 0).await {
             Ok(response) => decode_record::<Reply>(&response.payload).ok(),
             Err(error) => {
                 self.query.is_launch_throttled.fetch_or(error.kind == CloudErrorKind::Throttled, Ordering::Relaxed);
                 error.is_without_effect().then(Reply::default)
             }
-        };
-        let call = &mut self.helpers.lock()[call_index];
-        (call.abandoned_at, call.usage) = (Some(Instant::now()), reply.as_ref().map(|reply| reply.usage));
-        decode_blob(&reply?.piece).ok()
+        }?;
+        let (output, nested_usage) = decode_blob::<(PieceOutput, Usage)>(&reply.piece).ok().unzip();
+        self.helpers.lock()[call_index].usage = Some(reply.usage.add_scaled(&nested_usage.unwrap_or_default(), 1.0));
+        output
+    }
+
+    /// Returns true while a helper is expected to respond.
+    pub fn is_dividing(&self) -> bool {
+        self.helpers.lock().iter().any(|call| call.abandoned_at.is_none() && Instant::now() < call.expires_at)
     }
 
     pub fn count_running_helpers(&self) -> u32 {
@@ -174,8 +263,8 @@ impl Worker {
         tokio::select! {
             biased;
             () = self.wait_for_other_commit(task, true) => WorkerEnd::WorkDone,
-            result = self.compute_attempt(task, piece, AttemptKind::Piece, None) => match result {
-                Ok(output) => WorkerEnd::PieceComputed(encode_blob(&output)),
+            result = self.compute_divisible_piece(task, piece, AttemptKind::Piece) => match result {
+                Ok(output) => WorkerEnd::PieceComputed(encode_blob(&(output, self.estimate_helper_usage()))),
                 Err(TaskError::Transient(_)) => WorkerEnd::WorkDone,
                 Err(error) => WorkerEnd::Failed(convert_to_failure(error)),
             },
@@ -183,16 +272,17 @@ impl Worker {
     }
 }
 
-fn merge_outputs(task: TaskId, outputs: impl IntoIterator<Item = AttemptOutput>) -> AttemptOutput {
-    let merged = outputs.into_iter().reduce(|mut merged, piece| {
-        for (target, record) in merged.outputs.iter_mut().flatten().zip(piece.outputs.into_iter().flatten()) {
+fn merge_outputs(task: TaskId, outputs: impl IntoIterator<Item = PieceOutput>) -> PieceOutput {
+    let merged = outputs.into_iter().reduce(|mut merged, PieceOutput { output, input_reports }| {
+        for (target, record) in merged.output.outputs.iter_mut().flatten().zip(output.outputs.into_iter().flatten()) {
             target.append_record(record);
         }
-        merged.report.merge_report(piece.report);
-        merged.task_ms += piece.task_ms;
+        merged.output.report.merge_report(output.report);
+        merged.output.task_ms += output.task_ms;
+        merged.input_reports.extend(input_reports);
         merged
     });
-    let mut merged = merged.expect("a split has at least one piece");
-    merged.report.count_as_one_backup(task.stage_index);
+    let mut merged = merged.expect("a division has at least one piece");
+    merged.output.report.count_as_one_backup(task.stage_index);
     merged
 }

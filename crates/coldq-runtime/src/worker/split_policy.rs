@@ -1,180 +1,248 @@
-//! When a worker splits its own task: if it is predicted to end well after its peers' tasks, and helpers would end sooner.
+//! When an attempt is divided: if its own measured rate predicts that helpers would end sooner, and it may have them.
 //!
-//! Helpers only take the place of peers that have ended. On saturated machines or links they would otherwise slow the
-//! other tasks down, which would then split too. A slowdown of all workers splits nothing.
+//! | Reason | Pieces |
+//! |---|---|
+//! | It has more work than its stage was sized for | As many as the planner would have made tasks of it, if all running peers are like it |
+//! | It is among the last | One for each peer that has committed beyond the first half, shared among the running ones |
+//! | The platform runs its worker slowly | Any number, once a few peers' commits show that they are faster |
+//!
+//! Waits for a core or for the store are no work. So a wait that the peers share divides nothing until most of them have
+//! ended. Helpers would otherwise slow the other tasks down, which would then be divided too.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldq_protocol::AttemptKind;
-use tokio::time::sleep;
+use coldq_protocol::cost::{CostModel, LINK_BYTES_PER_SECOND};
+use coldq_protocol::{AttemptKind, Piece, WorkCount};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::attempt::Attempt;
 use super::context::Worker;
-use super::forecast::{CONTENTION_FACTOR, Forecast, SharedForecast};
-use super::split_peers::Peers;
-use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress};
+use super::forecast::{CONTENTION_FACTOR, Estimate, Forecast, RateHistory, RateSample, SharedForecast};
+use crate::failure_detector::compute_congestion_margin;
 use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
-use crate::plan::TaskId;
-use crate::platform::find_median;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A task lags if its end exceeds the median of its peers' ends by this factor, and by [`HELPER_OVERHEAD`]. Both ends
-/// count from the launch.
-const MIN_LAG_FACTOR: f64 = 1.16;
-/// The calls, the slowest of the cold starts, and the responses.
-const HELPER_OVERHEAD: Duration = Duration::from_millis(550);
+/// The permits, the calls, the slowest of the cold starts, and the responses.
+const HELPER_OVERHEAD_SECONDS: f64 = 0.6;
 /// Shorter pieces would mostly wait for their cold start.
-const MIN_PIECE_DURATION: Duration = Duration::from_millis(250);
+const MIN_PIECE_SECONDS: f64 = 0.25;
 /// The remaining time must exceed the helpers' by this factor, which covers the error of both predictions.
 const MIN_GAIN_FACTOR: f64 = 1.25;
-/// A task that ends this much later than a quarter of its peers is on a slower or fuller machine than they were.
-const MIN_OUTLIER_FACTOR: f64 = 1.5;
-/// If a GET and a LIST take longer, the store is overloaded, and helpers would read the rest of the task from it again.
-const MAX_COMPARISON_DURATION: Duration = Duration::from_millis(1000);
+/// The same if no peer has made room for the helpers, without and with contention.
+const MIN_WORK_GAIN_FACTORS: [f64; 2] = [1.6, 2.0];
+/// The committed fraction of the peers from which a slow worker is divided. Its helpers then end with the median peer.
+const MIN_FASTER_PEER_FRACTION: f64 = 0.05;
+/// A stage was sized for its tasks' work unless that exceeds the planned duration by this factor.
+const MIN_UNDERESTIMATE_FACTOR: f64 = 1.5;
+/// A task lags its committed peers if its remaining time is this fraction of its age: on a healthy worker, and on a
+/// slow one, which compares itself with the earliest peers.
+const MIN_LAG_FRACTIONS: [f64; 2] = [0.2, 0.5];
+/// 512 helpers cost $0.03 in the 2 s until the cost limit notices them. Under a lower limit, work is no reason.
+const MIN_COST_LIMIT_DOLLARS: f64 = 0.1;
+/// More running tasks than this would get under four of 512 helpers each, and the undivided ones would end as late.
+const MAX_DIVIDING_COUNT: f64 = 128.0;
+/// If a GET and a LIST take longer, the store is overloaded, and helpers would only add to its load.
+const MAX_CHECK_DURATION: Duration = Duration::from_millis(1000);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub struct SplitPlan {
     pub piece_count: u32,
+    /// The pieces that may have a helper.
+    pub helper_count: u32,
     /// Until the last helper has responded.
-    pub duration: Duration,
+    pub seconds: f64,
 }
 
-#[derive(Debug, Clone, Copy)]
-struct TaskEstimate {
-    remaining_time: Duration,
-    /// The finished work that helpers would repeat, because the scan cannot stop.
-    repeated_time: Duration,
-    /// What the task took before its first row, and every piece repeats.
-    setup_time: Duration,
-    has_stalled: bool,
-    /// True if the worker waits for a core.
-    is_contended: bool,
+/// Everything that the decision depends on, apart from the peers' commits.
+#[derive(Debug, Clone, Copy, Default)]
+struct Conditions {
+    estimate: Estimate,
+    /// False if pieces repeat the finished work.
+    can_resume: bool,
+    max_piece_count: u32,
+    peer_count: u32,
+    planned_seconds: f64,
+    /// If the attempt is a piece, [`Piece::estimate_piece_count`].
+    sibling_count: Option<u32>,
+    /// Its `max_task_count` limits the stage's running tasks and pieces.
+    cost_model: CostModel,
+    is_store_congested: bool,
+    can_afford_helpers: bool,
 }
 
-impl TaskEstimate {
-    /// Returns `None` if helpers would not end sooner. No piece is shorter than the setup, so a split at most doubles
-    /// the work that it takes over.
-    fn plan_split(self, max_piece_count: u32) -> Option<SplitPlan> {
-        let work_time = self.remaining_time + self.repeated_time;
-        let piece_count = work_time.div_duration_f64(self.setup_time.max(MIN_PIECE_DURATION)) as u32;
-        let piece_count = piece_count.min(max_piece_count).max(1);
-        let duration = HELPER_OVERHEAD + self.setup_time + work_time / piece_count;
-        (self.remaining_time > duration.mul_f64(MIN_GAIN_FACTOR)).then_some(SplitPlan { piece_count, duration })
+impl Conditions {
+    /// Returns a plan with at most `allowed_count` pieces, if it takes less than `max_seconds`. No piece is shorter than
+    /// the setup, so that repeating it at most doubles the work.
+    fn plan_pieces(&self, allowed_count: f64, max_seconds: f64) -> Option<SplitPlan> {
+        let Estimate { remaining_work_seconds, finished_work_seconds, setup_seconds, .. } = self.estimate;
+        let repeated_seconds = if self.can_resume { 0.0 } else { finished_work_seconds - setup_seconds };
+        let work_seconds = (remaining_work_seconds + repeated_seconds).max(0.0);
+        let useful_count = (work_seconds / setup_seconds.max(MIN_PIECE_SECONDS)) as u32;
+        let piece_count = useful_count.min(self.max_piece_count).max(1).min(allowed_count as u32);
+        let seconds = HELPER_OVERHEAD_SECONDS + setup_seconds + work_seconds / f64::from(piece_count);
+        (piece_count > 0 && seconds < max_seconds).then_some(SplitPlan {
+            piece_count,
+            helper_count: piece_count,
+            seconds,
+        })
     }
-}
 
-impl Peers {
-    /// Returns a plan if the task lags at the query's `age`, and its share of the idle capacity would shorten it.
-    fn plan_split(&self, estimate: TaskEstimate, age: Duration, max_piece_count: u32) -> Option<SplitPlan> {
-        let median_end_age = find_median(&self.end_ages).copied().filter(|&end_age| end_age < Duration::MAX)?;
-        let max_end_age = median_end_age.mul_f64(MIN_LAG_FACTOR).max(median_end_age + HELPER_OVERHEAD);
-        let count_ended = |age| self.end_ages.partition_point(|&end_age| end_age <= age) as u32;
-        let peer_count = self.end_ages.len() as u32;
-        let is_outlier = estimate.repeated_time.is_zero()
-            && age + estimate.remaining_time > self.end_ages[self.end_ages.len() / 4].mul_f64(MIN_OUTLIER_FACTOR);
-        let speedup = if estimate.is_contended && !is_outlier { CONTENTION_FACTOR } else { 1 };
-        let estimate = TaskEstimate { remaining_time: estimate.remaining_time / speedup, ..estimate };
-        let duration = estimate.plan_split(max_piece_count)?.duration;
-        let lagging_count = 1 + peer_count - count_ended(max_end_age.max(age + duration));
-        // The first peers that end only free their cores and links for the others.
-        let spare_count = if self.are_contended && is_outlier {
-            // Its scan stops, so each lagging task frees one more core.
-            (count_ended(age) + lagging_count) * u32::from(count_ended(age) * 4 >= peer_count)
-        } else if self.are_contended && estimate.is_contended || estimate.repeated_time > estimate.remaining_time {
-            count_ended(age).saturating_sub(peer_count / 2)
-        } else if self.are_contended {
-            // It does not wait for a core, so it gains nothing when its neighbors end.
-            count_ended(age + HELPER_OVERHEAD).saturating_sub(peer_count / 4)
-        } else if age + duration >= median_end_age || estimate.has_stalled {
-            peer_count.max(max_piece_count)
+    fn plan_split(&self, committed_fraction: f64) -> Option<SplitPlan> {
+        let Self { estimate, cost_model, .. } = *self;
+        let task_count = 1.0 + f64::from(self.peer_count) * (1.0 - committed_fraction);
+        let running_count = task_count * f64::from(self.sibling_count.unwrap_or(1));
+        let work_seconds = (estimate.finished_work_seconds + estimate.remaining_work_seconds) * estimate.burst_fraction;
+        let work_plan = self.plan_pieces(
+            f64::from(cost_model.choose_task_count(running_count * work_seconds).min(cost_model.max_task_count))
+                / running_count,
+            estimate.remaining_work_seconds / MIN_WORK_GAIN_FACTORS[usize::from(estimate.is_contended)],
+        );
+        let work_plan = work_plan
+            .filter(|_| self.can_afford_helpers && work_seconds > MIN_UNDERESTIMATE_FACTOR * self.planned_seconds);
+        let is_worthwhile = running_count <= MAX_DIVIDING_COUNT
+            && estimate.remaining_seconds > MIN_LAG_FRACTIONS[0] * estimate.running_seconds;
+        let work_plan = work_plan.filter(|_| is_worthwhile);
+        // The worker of a piece's task repeats it if it is late.
+        if self.sibling_count.is_some() || self.is_store_congested {
+            return work_plan;
+        }
+        let is_waiting = !estimate.is_contended && estimate.remaining_seconds > 2.0 * estimate.remaining_work_seconds;
+        let [is_lagging, is_far_behind] =
+            MIN_LAG_FRACTIONS.map(|fraction| estimate.remaining_seconds > fraction * estimate.running_seconds);
+        if !is_lagging || self.peer_count == 0 && !is_waiting {
+            return work_plan;
+        }
+        let vacated_count = (committed_fraction - 0.5) / (1.0 - committed_fraction);
+        let allowed_count = if estimate.is_slow && is_far_behind && committed_fraction >= MIN_FASTER_PEER_FRACTION {
+            f64::INFINITY
+        } else if is_waiting {
+            // Its pieces are backups, which the limit of running tasks leaves out.
+            vacated_count.ceil()
         } else {
-            0
+            vacated_count.ceil().min(f64::from(cost_model.max_task_count) / running_count)
         };
-        estimate
-            .plan_split(max_piece_count.min(spare_count / lagging_count))
-            .filter(|_| age + estimate.remaining_time > max_end_age)
+        let speedup = if estimate.is_contended && !self.can_resume { CONTENTION_FACTOR.into() } else { 1.0 };
+        let lag_plan = self.plan_pieces(allowed_count, estimate.remaining_seconds / speedup / MIN_GAIN_FACTOR);
+        work_plan.into_iter().chain(lag_plan).max_by_key(|plan| plan.piece_count)
     }
 }
 
 impl Worker {
-    pub fn can_split(&self, task: TaskId) -> bool {
-        let (plan, stage) = (&self.query.plan, self.query.plan.get_stage(task.stage_index));
-        stage.is_splittable && stage.task_count > 1 && plan.policy.max_piece_count > 1
-    }
-
-    pub async fn wait_until_lagging(&self, task: TaskId, kind: AttemptKind, forecast: &SharedForecast) -> SplitPlan {
-        let (query, initial_busy_time) = (&self.query, self.get_busy_time());
-        let max_piece_count = query.plan.policy.max_piece_count;
-        let (mut setup_time, mut peers, mut throttled_count) = (Duration::ZERO, None::<Peers>, 0);
-        let mut samples = [WorkerProgress::default(); 2];
+    /// Returns once `attempt` should be divided. Meanwhile it publishes its predictions in `forecast`.
+    pub async fn wait_until_lagging(&self, attempt: &Attempt, forecast: &SharedForecast) -> SplitPlan {
+        let (query, task, started_at) = (&self.query, attempt.task, Instant::now());
+        let has_peers = query.plan.get_stage(task.stage_index).task_count > 1;
+        let mut committed_fraction = if has_peers { 0.0 } else { 1.0 };
+        let (mut seconds, mut throttled_count, mut next_check_at) = (0.0, 0, started_at);
+        if attempt.kind == AttemptKind::Stolen {
+            // The owner may be alive, and have helpers already.
+            next_check_at += Duration::from_secs_f64(2.0 * HELPER_OVERHEAD_SECONDS);
+        }
+        let mut first_commit_seen_at = None;
+        let mut history = RateHistory::new(self.sample_rate(attempt, seconds));
         loop {
-            let (age, estimate) =
-                (query.get_age(), self.estimate_task(task, kind, forecast, initial_busy_time, &mut setup_time));
-            // Helpers would be throttled too, and would take requests from the other tasks.
+            let (slept_at, waits) = (Instant::now(), attempt.inputs.get_wait_and_download_times());
+            sleep(CHECK_INTERVAL + started_at.elapsed() / 100).await;
+            let (wait_time, download_time) = attempt.inputs.get_wait_and_download_times();
+            let starved_time = (wait_time - waits.0).saturating_sub(download_time - waits.1);
+            // A poll without a response hides whether its producer has committed.
+            let oldest_request = query.platform.request_meter.pending_requests.find_oldest_request();
+            let starved_time = starved_time * u32::from(oldest_request.is_none_or(|(_, age)| age < MAX_CHECK_DURATION));
+            seconds += slept_at.elapsed().saturating_sub(starved_time).as_secs_f64();
+            let estimate = history.add_sample(self.sample_rate(attempt, seconds));
+            let end_age = query.get_age() + Duration::from_secs_f64(estimate.remaining_seconds);
+            *forecast.lock() = Forecast::Running(estimate.has_rate.then_some(end_age));
+            // Helpers would be throttled or wait for producers too.
             let previous_count = std::mem::replace(&mut throttled_count, self.measure_usage().throttled_request_count);
-            let is_throttled = throttled_count > previous_count || query.is_launch_throttled.load(Ordering::Relaxed);
-            if let Some(estimate) = estimate.filter(|_| !is_throttled)
-                && estimate.plan_split(max_piece_count).is_some()
+            if throttled_count > previous_count
+                || query.is_launch_throttled.load(Ordering::Relaxed)
+                || starved_time > CHECK_INTERVAL / 2
+                || Instant::now() < next_check_at
             {
-                // Peers that started with this worker publish their first prediction one interval after it has its own.
-                let listed_age = if kind == AttemptKind::Planned { age } else { Duration::ZERO };
-                let peers = peers.get_or_insert(Peers { listed_age, ..Peers::default() });
-                let is_sample_due = age >= peers.listed_age + query.get_heartbeat_interval();
-                if is_sample_due && kind == AttemptKind::Planned {
-                    samples = [samples[1], self.sample_peer(task).await];
-                    *peers = Peers::from_samples(&samples, age);
-                }
-                let is_list_due = is_sample_due && kind != AttemptKind::Planned
-                    || (is_sample_due || age >= peers.listed_age + FIRST_INTERVAL)
-                        && peers.plan_split(estimate, age, max_piece_count).is_some();
-                if is_list_due {
-                    let (listed_peers, permit_count) =
-                        futures::join!(self.list_peers(task), query.count_unused_permits(PermitKind::Helpers));
-                    *peers = Peers { listed_age: age, ..listed_peers.unwrap_or_default() };
-                    tracing::trace!(?task, ?estimate, ?peers, "compared a task with its peers");
-                    // Other tasks may be about to take permits too.
-                    if query.get_age() < age + MAX_COMPARISON_DURATION
-                        && let helper_count @ 1.. = permit_count.div_ceil(2) * HELPERS_PER_PERMIT
-                        && let Some(plan) = peers.plan_split(estimate, age, max_piece_count.min(helper_count))
-                    {
-                        tracing::debug!(?task, ?estimate, ?plan, "splitting a task");
-                        return plan;
-                    }
-                }
+                continue;
             }
-            sleep(CHECK_INTERVAL + age / 200).await;
+            let (mut conditions, checked_at) = (self.describe_conditions(attempt, estimate), Instant::now());
+            let Some(best_plan) = conditions.plan_split(1.0) else { continue };
+            next_check_at = checked_at + started_at.elapsed() / if estimate.is_slow { 32 } else { 8 };
+            if has_peers && (committed_fraction > 0.0 || conditions.plan_split(0.0) != Some(best_plan)) {
+                let fraction =
+                    timeout(MAX_CHECK_DURATION, self.measure_committed_fraction(task, !estimate.is_slow)).await;
+                if fraction.is_err() {
+                    next_check_at = Instant::now() + started_at.elapsed();
+                    continue;
+                }
+                committed_fraction = fraction.ok().flatten().unwrap_or(committed_fraction);
+            }
+            if estimate.is_slow && committed_fraction > 0.0 {
+                // If all workers are slow, the peers showed no progress either before their commits.
+                let lag_seconds = first_commit_seen_at.get_or_insert(checked_at).elapsed().as_secs_f64();
+                conditions.estimate.remaining_seconds -= (estimate.idle_seconds - lag_seconds / 2.0).max(0.0);
+            }
+            let Some(plan) = conditions.plan_split(committed_fraction) else { continue };
+            let max_piece_count = self.acquire_helpers(plan.piece_count).await;
+            let conditions = Conditions { max_piece_count, ..conditions };
+            if let Some(plan) = conditions.plan_split(committed_fraction).filter(|_| max_piece_count > 0) {
+                tracing::debug!(?task, ?conditions, committed_fraction, ?plan, "dividing a task");
+                return plan;
+            }
         }
     }
 
-    fn estimate_task(
-        &self,
-        task: TaskId,
-        kind: AttemptKind,
-        forecast: &SharedForecast,
-        initial_busy_time: Duration,
-        setup_time: &mut Duration,
-    ) -> Option<TaskEstimate> {
-        let busy_time = self.get_busy_time().saturating_sub(initial_busy_time);
-        let (mut remaining_time, mut repeated_time, mut has_stalled) = (None, Duration::ZERO, false);
-        match &mut *forecast.lock() {
-            Forecast::Running(history) => {
-                (remaining_time, has_stalled) = (history.predict_remaining_time(), history.has_stalled);
-                match history.started_at {
-                    Some(time) if !history.meter.can_stop_scan() => repeated_time = time.elapsed(),
-                    Some(_) => {}
-                    None => *setup_time = busy_time,
-                }
-            }
-            Forecast::Unknown => {}
-            Forecast::Split | Forecast::Finished { .. } => return None,
+    /// Returns for how many of `count` helpers it got permits.
+    pub async fn acquire_helpers(&self, count: u32) -> u32 {
+        let permits = (0..count.div_ceil(HELPERS_PER_PERMIT)).map(|_| self.query.acquire_permit(PermitKind::Helpers));
+        count.min(join_all(permits).await.into_iter().map(u32::from).sum::<u32>() * HELPERS_PER_PERMIT)
+    }
+
+    fn sample_rate(&self, attempt: &Attempt, seconds: f64) -> RateSample {
+        let (platform, meter) = (&self.query.platform, attempt.meter.get());
+        let usage = platform.measure_usage();
+        RateSample {
+            seconds,
+            cpu_seconds: usage.cpu_seconds,
+            run_queue_seconds: (platform.run_queue_meter)().as_secs_f64(),
+            active_seconds: self.executor.get_active_time().as_secs_f64(),
+            received_bytes: (usage.bytes_read + platform.request_meter.count_bytes_in_flight().0) as f64,
+            counts: [
+                WorkCount { completed: meter.map_or(0.0, |meter| meter.compute_scan_fraction()), total: 1.0 },
+                attempt.inputs.count_rows(),
+                meter.map(|meter| meter.count_buffered_rows()).unwrap_or_default(),
+            ],
         }
-        let is_contended = self.query.progress.lock().is_contended;
-        // A backup is late from its start, and cannot wait for a prediction.
-        let expected_time =
-            self.get_typical_duration(task.stage_index).min(self.query.get_age()).saturating_sub(busy_time);
-        let remaining_time = remaining_time
-            .or((kind != AttemptKind::Planned && !self.wait_time.is_running()).then_some(expected_time))?;
-        Some(TaskEstimate { remaining_time, repeated_time, setup_time: *setup_time, has_stalled, is_contended })
+    }
+
+    fn describe_conditions(&self, attempt: &Attempt, mut estimate: Estimate) -> Conditions {
+        let (plan, piece) = (&self.query.plan, attempt.piece);
+        let stage = plan.get_stage(attempt.task.stage_index);
+        if !estimate.has_rate && piece == Piece::WHOLE_TASK {
+            let typical_time = self.get_typical_duration(attempt.task.stage_index).min(self.query.get_age());
+            let expected_seconds = typical_time.as_secs_f64() - estimate.finished_work_seconds;
+            // A backup is late from its start, and a stalled attempt has its work ahead. Neither can wait for a rate.
+            let is_late = attempt.kind != AttemptKind::Planned || estimate.remaining_seconds > HELPER_OVERHEAD_SECONDS;
+            let missing_seconds = (expected_seconds - estimate.remaining_work_seconds).max(0.0) * f64::from(is_late);
+            estimate.remaining_seconds += missing_seconds;
+            estimate.remaining_work_seconds += missing_seconds;
+            // Work that was not measured is no reason by itself.
+            estimate.burst_fraction *= f64::from(missing_seconds == 0.0);
+        }
+        let pieces = attempt.divide_work(plan, plan.policy.max_piece_count, 0);
+        if pieces[0].get_partitions().is_some() {
+            // Each piece reads whole slices.
+            estimate.setup_seconds += attempt.inputs.estimate_bytes_per_slice() / LINK_BYTES_PER_SECOND;
+        }
+        Conditions {
+            estimate,
+            can_resume: stage.is_splittable && attempt.meter.get().is_some_and(|meter| meter.can_stop_scan()),
+            max_piece_count: pieces.len() as u32,
+            peer_count: stage.task_count - 1,
+            planned_seconds: stage.estimated_task_seconds,
+            sibling_count: (piece != Piece::WHOLE_TASK).then(|| piece.estimate_piece_count()),
+            cost_model: plan.graph.cost_model,
+            can_afford_helpers: plan.cost_limit_dollars.is_none_or(|dollars| dollars >= MIN_COST_LIMIT_DOLLARS),
+            is_store_congested: !estimate.is_slow && !compute_congestion_margin(&self.query.platform).is_zero(),
+        }
     }
 }
 
@@ -182,25 +250,40 @@ impl Worker {
 mod tests {
     use super::*;
 
+    fn count_pieces(peer_count: u32, committed_fraction: f64, estimate: Estimate) -> u32 {
+        let conditions = Conditions {
+            estimate,
+            can_afford_helpers: true,
+            can_resume: true,
+            max_piece_count: 16,
+            peer_count,
+            ..Conditions::default()
+        };
+        conditions.plan_split(committed_fraction).map_or(0, |plan| plan.piece_count)
+    }
+
+    fn create_estimate(remaining_seconds: f64, remaining_work_seconds: f64) -> Estimate {
+        Estimate { remaining_seconds, remaining_work_seconds, burst_fraction: 1.0, ..Estimate::default() }
+    }
+
     #[test]
-    fn repeated_setup_takes_no_longer_than_the_remaining_work() {
-        for (remaining_ms, setup_ms, expected_count) in
-            [(900, 0, None), (2000, 0, Some(8)), (60_000, 0, Some(16)), (6000, 2000, Some(3)), (3000, 2000, None)]
-        {
-            let [remaining_time, setup_time] = [remaining_ms, setup_ms].map(Duration::from_millis);
-            let plan = TaskEstimate {
-                remaining_time,
-                repeated_time: Duration::ZERO,
-                setup_time,
-                has_stalled: false,
-                is_contended: false,
-            }
-            .plan_split(16);
-            assert_eq!(
-                plan.map(|plan| plan.piece_count),
-                expected_count,
-                "remaining_ms={remaining_ms}, setup_ms={setup_ms}"
-            );
-        }
+    fn work_is_divided_without_faster_peers_unless_the_stage_is_wide_enough() {
+        assert_eq!(count_pieces(16, 0.0, create_estimate(13.0, 13.0)), 11);
+        assert_eq!(count_pieces(0, 1.0, create_estimate(7.0, 7.0)), 16);
+        assert_eq!(count_pieces(0, 1.0, create_estimate(0.9, 0.9)), 0);
+        assert_eq!(count_pieces(399, 0.0, create_estimate(3.0, 3.0)), 0);
+    }
+
+    #[test]
+    fn wait_is_a_reason_only_after_most_peers_have_committed() {
+        let piece_counts =
+            [0.0, 0.5, 0.8, 0.99].map(|fraction| count_pieces(199, fraction, create_estimate(12.0, 1.5)));
+        assert_eq!(piece_counts, [0, 0, 2, 6]);
+    }
+
+    #[test]
+    fn slow_worker_is_divided_once_a_few_peers_have_committed() {
+        let estimate = Estimate { is_slow: true, ..create_estimate(20.0, 2.0) };
+        assert_eq!([0.0, 0.1].map(|fraction| count_pieces(499, fraction, estimate)), [0, 8]);
     }
 }

@@ -7,7 +7,7 @@ use arrow::compute::concat_batches;
 use coldq_fragment::{
     EncodedProgram, Expression, OutputPlan, PieceCursor, Plan, Program, Routing, TaskEnvironment, encode_program,
 };
-use coldq_protocol::Piece;
+use coldq_protocol::{Axis, Cut, Piece};
 use coldq_scan::{TableScanCodec, TableScanExec, TaskAssignment};
 use datafusion::common::DFSchema;
 use datafusion::physical_plan::ExecutionPlan;
@@ -47,11 +47,15 @@ pub async fn run_tasks(
     let program = encode_scan(scan, task_count)?;
     let mut results = Vec::new();
     for (task_index, index) in itertools::iproduct!(task_indices, 0..piece_count) {
-        let cursor = Arc::new(PieceCursor::new(Piece { first_position: 0, index, count: piece_count }));
+        let cursor = Arc::new(PieceCursor::new(create_piece(0, index, piece_count)));
         let plan = decode_task(fixture, session, &program, task_index, cursor)?;
         results.push(list_ids(&collect_rows(plan, session).await?));
     }
     Ok(results)
+}
+
+fn create_piece(first_position: u64, index: u32, count: u32) -> Piece {
+    Piece::WHOLE_TASK.add_cut(Cut { axis: Axis::Rows { first_position }, index, count })
 }
 
 fn encode_scan(scan: TableScanExec, task_count: u32) -> Result<EncodedProgram> {
@@ -93,7 +97,7 @@ async fn stopped_scan_and_the_pieces_of_its_rest_read_every_row_once() -> Result
         let mut ids = list_ids(&concat_batches(&plan.schema(), &batches)?);
         assert_eq!(list_ids(&collect_rows(plan, &session).await?), ids, "a second execution ends elsewhere");
         for index in 0..3 {
-            let cursor = Arc::new(PieceCursor::new(Piece { first_position, index, count: 3 }));
+            let cursor = Arc::new(PieceCursor::new(create_piece(first_position, index, 3)));
             ids.extend(list_ids(&collect_rows(decode_task(&fixture, &session, &program, 0, cursor)?, &session).await?));
         }
         assert!(ids.into_iter().eq((0..30_010).filter(|id| id % 3 != 1)), "batch_count={batch_count}");

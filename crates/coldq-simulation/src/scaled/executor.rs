@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use coldq_protocol::{Piece, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
@@ -14,7 +15,7 @@ use super::rows::{MockRow, RowScale, compute_block_checksum, create_batch, list_
 use super::transfers::{BLOCK_BYTES, CommitPadder, EXCHANGE_KEY, TABLE_KEY};
 use crate::process::Process;
 use crate::processor::Thread;
-use crate::scan_progress::{POSITION_COUNT, ScanProgress, locate_piece};
+use crate::scan_progress::{POSITION_COUNT, ScanProgress};
 
 /// With [`BLOCK_BYTES`], this is the initial prefetch window of a real scan.
 const PREFETCHED_STEP_COUNT: usize = 4;
@@ -60,12 +61,9 @@ impl ScaledExecutor {
         &self,
         program: &Program,
         bytes_per_position: f64,
-        piece: Piece,
-        io: &dyn TaskIo,
+        progress: &ScanProgress,
     ) -> Result<Range<u64>, TaskError> {
-        let Range { start, end } = locate_piece(piece);
-        let progress = Arc::new(ScanProgress::new(start, program.is_stoppable));
-        io.set_progress_meter(progress.clone());
+        let Range { start, end } = progress.positions;
         let step_bytes = (MAX_STEP_SECONDS / program.cpu_seconds_per_byte).min(BLOCK_BYTES as f64);
         let step_length = ((step_bytes / bytes_per_position) as u64).max(1);
         let steps = stream::iter((start..end).step_by(step_length as usize)).map(|position| async move {
@@ -105,21 +103,28 @@ impl TaskExecutor for ScaledExecutor {
         self.process.world.record_attempt(request.piece);
         let program: Program = postcard::from_bytes(&request.program).expect("the program arrives unchanged");
         let (mut rows, mut byte_count, mut metrics) = (Vec::new(), 0.0, TaskMetrics::default());
+        let progress = Arc::new(ScanProgress::new(request.piece, program.is_stoppable));
+        io.set_progress_meter(progress.clone());
+        let partitions = request.piece.get_partitions().unwrap_or(0..u32::MAX);
         for (input_index, scale) in (0..).zip(&program.input_scales) {
             // Polling the stream during a computation would count as waiting for producers.
             let mut batches = io.read_input(input_index);
             while let Some(batch) = batches.try_next().await? {
-                let batch_bytes = batch.num_rows() as f64 * scale.byte_count;
-                let download = self.store.download_bytes(EXCHANGE_KEY, batch_bytes as usize);
+                // A piece downloads whole slices, and computes only the rows of its partitions.
+                let own_rows = Vec::from_iter(list_rows(&batch).filter(|row| partitions.contains(&row.partition)));
+                let [slice_bytes, batch_bytes] =
+                    [batch.num_rows(), own_rows.len()].map(|row_count| row_count as f64 * scale.byte_count);
+                let download = self.store.download_bytes(EXCHANGE_KEY, slice_bytes as usize);
                 futures::join!(download, self.process_bytes(&program, batch_bytes)).0?;
-                rows.extend(list_rows(&batch));
+                progress.input_partitions.lock().extend(own_rows.iter().map(|row| row.partition));
+                rows.extend(own_rows);
                 byte_count += batch_bytes;
             }
         }
         if !request.parameters.is_empty() {
             let scan: ScanParameters = postcard::from_bytes(&request.parameters).expect("they arrive unchanged");
             let bytes_per_position = scan.byte_count / POSITION_COUNT as f64;
-            let positions = self.scan_table(&program, bytes_per_position, request.piece, io.as_ref()).await?;
+            let positions = self.scan_table(&program, bytes_per_position, &progress).await?;
             metrics.bytes_scanned = ((positions.end - positions.start) as f64 * bytes_per_position) as u64;
             byte_count += metrics.bytes_scanned as f64;
             let checksums = positions.map(|position| compute_block_checksum(scan.first_block_id + position));
@@ -138,5 +143,9 @@ impl TaskExecutor for ScaledExecutor {
             _ => self.store.upload_segments(output_bytes).await?,
         }
         Ok(metrics)
+    }
+
+    fn get_active_time(&self) -> Duration {
+        *self.process.processor.active_time.lock()
     }
 }

@@ -197,9 +197,8 @@ fn lost_responses_start_one_watchdog_under_a_concurrency_limit() {
     assert_eq!(measure_watchdog_count(2), 1, "the query had several watchdogs");
 }
 
-/// Known issue: while a census is slow, the cost is extrapolated.
+/// While a census is slow, the cost is extrapolated.
 #[test]
-#[should_panic(expected = "the query was stopped early")]
 fn cost_limit_on_overloaded_machines_stops_a_query_above_80_percent() {
     let workload = build_workload(Shape::Aggregate, 60, 600.0);
     let measure_ratio = |delay_ms| {

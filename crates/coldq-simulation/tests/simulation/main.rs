@@ -5,6 +5,7 @@ mod costs;
 mod decisions;
 mod detection;
 mod diagnosis;
+mod division;
 mod downloads;
 mod failures;
 mod known_issues;

@@ -1,7 +1,7 @@
 //! Random fault schedules, and evidence that they notice protocol bugs.
 
 use coldq_runtime::Policy;
-use coldq_simulation::{Counters, InjectedBug, measure_query, run_schedule, run_seeds};
+use coldq_simulation::{Counters, InjectedBug, measure_query, run_schedule, run_schedule_with_policy, run_seeds};
 
 #[test]
 fn random_schedules_keep_every_promise() {
@@ -21,6 +21,19 @@ fn random_schedules_keep_every_promise() {
     assert!(count_schedules(|counters| counters.request_counts.contains_key("GET blobs")) > 30);
     assert!(count_schedules(|counters| counters.request_counts.contains_key("GET running")) > 0);
     assert!(summaries.iter().filter(|run| !run.is_success).count() > 100);
+}
+
+#[test]
+fn random_schedules_keep_every_promise_when_every_task_is_divided() {
+    let policy = Policy { forces_division: true, ..Policy::default() };
+    let run_seed = |seed| run_schedule_with_policy(seed, None, &policy).unwrap_or_else(|error| panic!("{error:#}"));
+    let summaries = run_seeds(0..600, run_seed);
+
+    let has_faults_and_pieces = |counters: &Counters| {
+        counters.crash_count > 0 && counters.duplicate_count > 0 && counters.returned_piece_count > 10
+    };
+    let run_count = summaries.iter().filter(|run| has_faults_and_pieces(&run.counters)).count();
+    assert!(run_count > 200, "run_count={run_count}");
 }
 
 #[test]
