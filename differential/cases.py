@@ -11,6 +11,7 @@ import pyarrow as pa
 from differential.layouts import draw_layout, write_table
 from differential.queries import QueryGenerator
 from differential.relations import POSITION_PREFIX, expand_reference_sql
+from differential.rewrites import RewriteGenerator
 from differential.tables import draw_domain, draw_tables
 from harness.cloud import Cloud
 from harness.comparison import assert_tables_equal
@@ -21,6 +22,8 @@ from harness.reference import Reference, find_ordered_columns
 CASES_PER_DATASET = 50
 # In one of this many cases, every task that can be divided runs as pieces.
 DIVIDED_CASE_INTERVAL = 4
+# Cases from this number on have the shapes of rewrites.py.
+FIRST_REWRITE_CASE = 10**9
 MAX_RESULT_ROW_COUNT = 200_000
 # `None` stands for default options. Only an exchange of more than 16 tasks is sized at run time.
 WORKER_COUNT_WEIGHTS = {None: 22, 1: 4, 2: 20, 3: 22, 4: 13, 5: 7, 8: 5, 13: 1, 18: 5, 27: 1}
@@ -149,8 +152,9 @@ class RandomDataset:
         options, second_options = draw_options(random), draw_options(random)
         time_zone = random.choice(self._domain.time_zones)
         self.reference.connection.execute("SET TimeZone = ?", [time_zone])
+        generator_class = QueryGenerator if number < FIRST_REWRITE_CASE else RewriteGenerator
         while True:
-            generator = QueryGenerator(random, self._domain, self._row_counts)
+            generator = generator_class(random, self._domain, self._row_counts)
             sql = generator.draw_statement()
             if self._domain.infinite_time_share and FINITE_TIME_PATTERN.search(sql):
                 continue

@@ -82,7 +82,13 @@ def mark_reference_sql(sql: str) -> str:
     return f" /* reference: {sql} */ "
 
 
+def mark_alternatives(sql: str, reference_sql: str) -> str:
+    """Returns `sql`, which the reference replaces by `reference_sql`."""
+    return f"/* coldq */ {sql} /* end */{mark_reference_sql(reference_sql)}"
+
+
 def expand_reference_sql(sql: str) -> str:
+    sql = re.sub(r"/\* coldq \*/.*?/\* end \*/", "", sql, flags=re.DOTALL)
     return re.sub(r"/\* reference: (.*?) \*/", r"\1", sql, flags=re.DOTALL)
 
 

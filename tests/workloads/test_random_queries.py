@@ -4,11 +4,12 @@ from random import Random
 
 import pytest
 
-from differential.cases import CASES_PER_DATASET, Case, RandomDataset
+from differential.cases import CASES_PER_DATASET, FIRST_REWRITE_CASE, Case, RandomDataset
 from differential.queries import QueryGenerator
 from differential.random_run import FAILING_STATUSES, Summary, describe_outcome, run_dataset_cases, start_second_cloud
 from differential.tables import draw_domain
 
+FIRST_REWRITE_DATASET = FIRST_REWRITE_CASE // CASES_PER_DATASET
 # A case's number gives another statement whenever the generator gains a form.
 RUNNING_SUM_SQL = """
 SELECT id, sum(trunc(price)) FILTER (date IS NOT NULL) OVER latest AS total, dense_rank() OVER latest AS rank
@@ -21,7 +22,7 @@ WITH latest AS (
 SELECT id, symbol FROM latest WHERE id + -2 < -6 UNION ALL SELECT id, note FROM quotes"""
 
 
-@pytest.mark.parametrize("dataset_index", range(8))
+@pytest.mark.parametrize("dataset_index", [*range(8), *range(FIRST_REWRITE_DATASET, FIRST_REWRITE_DATASET + 3)])
 def test_random_queries_match_reference(cloud, tmp_path, dataset_index):
     numbers = range(dataset_index * CASES_PER_DATASET, dataset_index * CASES_PER_DATASET + 25)
 
