@@ -28,8 +28,14 @@ const MIN_CODING_NODE_COUNT: usize = MAX_DATA_SHARD_COUNT + PARITY_SHARD_COUNT +
 /// A write is stalled after this many times the threshold for a late one: 3 s, or up to 24 s if all writes are slow.
 const STALL_THRESHOLD_FACTOR: u32 = 4;
 
-/// The start of each node's oldest write of one block that it has not answered.
-type UnansweredWrites = Mutex<HashMap<NodeIndex, Instant>>;
+/// What the writes of one block have shown, which the node's routes and the list of impaired nodes reflect only later.
+#[derive(Default)]
+struct WriteObservations {
+    /// The start of each node's oldest write that it has not answered.
+    start_times: HashMap<NodeIndex, Instant>,
+    /// The nodes whose connection has failed.
+    unreachable_nodes: Vec<NodeIndex>,
+}
 
 /// A stored block that is deleted on drop, unless the index may refer to it.
 pub struct UncommittedBlock {
@@ -76,10 +82,10 @@ impl BlockNode {
         size: usize,
         redundancy: Redundancy,
         stripe_position: usize,
-        stalled_nodes: &[NodeIndex],
+        avoided_nodes: &[NodeIndex],
     ) -> (Vec<NodeIndex>, usize) {
         let node_count = self.peers.len();
-        let is_healthy = |node| self.health.is_healthy(node) && !stalled_nodes.contains(&node);
+        let is_healthy = |node| self.health.is_healthy(node) && !avoided_nodes.contains(&node);
         if self.uses_coding(redundancy) {
             let nodes = rank_nodes(node_count, choose_member(node_count, stripe_position, is_healthy), is_healthy);
             let file_count = count_files(size);
@@ -95,13 +101,18 @@ impl BlockNode {
         (nodes, copy_count)
     }
 
-    /// Returns no node if half of the block's `file_count` or more are stalled, because the cause is then this node or an
-    /// overload, which further writes would not cure.
-    fn list_stalled_nodes(&self, unanswered_writes: &UnansweredWrites, file_count: usize) -> Vec<NodeIndex> {
+    /// Returns the unreachable and the stalled nodes. It omits the latter if they are half of the block's `file_count` or
+    /// more, because the cause is then this node or an overload, which further writes would not cure.
+    fn list_avoided_nodes(&self, observations: &WriteObservations, file_count: usize) -> Vec<NodeIndex> {
         let threshold = STALL_THRESHOLD_FACTOR * self.write_policy.latency.get_late_threshold();
-        let start_times = unanswered_writes.lock();
-        let nodes = Vec::from_iter(start_times.keys().copied().filter(|node| start_times[node].elapsed() > threshold));
-        if 2 * nodes.len() < file_count { nodes } else { Vec::new() }
+        let start_times = &observations.start_times;
+        let mut nodes =
+            Vec::from_iter(start_times.keys().copied().filter(|node| start_times[node].elapsed() > threshold));
+        if 2 * nodes.len() >= file_count {
+            nodes.clear();
+        }
+        nodes.extend(&observations.unreachable_nodes);
+        nodes
     }
 
     /// Stores all files of the block durably, each on another node. Consecutive blocks of a body should have
@@ -114,17 +125,17 @@ impl BlockNode {
         redundancy: Redundancy,
         stripe_position: usize,
     ) -> StoreResult<UncommittedBlock> {
-        let unanswered_writes = UnansweredWrites::default();
+        let observations = Mutex::new(WriteObservations::default());
         let place_block = || {
-            let stalled_nodes = self.list_stalled_nodes(&unanswered_writes, count_files(data.len()));
-            self.place_block(data.len(), redundancy, stripe_position, &stalled_nodes)
+            let avoided_nodes = self.list_avoided_nodes(&observations.lock(), count_files(data.len()));
+            self.place_block(data.len(), redundancy, stripe_position, &avoided_nodes)
         };
         loop {
             let (nodes, file_count) = place_block();
             let has_too_many_files = || place_block().1 < file_count;
             match self
                 .clone()
-                .write_files(id, data.clone(), nodes, file_count, &unanswered_writes, has_too_many_files)
+                .write_files(id, data.clone(), nodes, file_count, &observations, has_too_many_files)
                 .await
             {
                 Err(_) if has_too_many_files() => id = BlockId::generate(id.group, id.epoch),
@@ -141,7 +152,7 @@ impl BlockNode {
         data: Bytes,
         mut nodes: Vec<NodeIndex>,
         file_count: usize,
-        unanswered_writes: &UnansweredWrites,
+        observations: &Mutex<WriteObservations>,
         has_too_many_files: impl Fn() -> bool,
     ) -> StoreResult<UncommittedBlock> {
         let spare_nodes = Mutex::new(VecDeque::from(nodes.split_off(file_count)));
@@ -156,9 +167,15 @@ impl BlockNode {
         let write_shard = async |position: usize| {
             let write_to_node = |node| {
                 attempts.lock().push((position, node));
-                unanswered_writes.lock().entry(node).or_insert_with(Instant::now);
+                observations.lock().start_times.entry(node).or_insert_with(Instant::now);
                 let write = self.write_file(node, &planned, position, shards[position].clone());
-                write.inspect(move |_| _ = unanswered_writes.lock().remove(&node))
+                write.inspect(move |result| {
+                    let mut observations = observations.lock();
+                    observations.start_times.remove(&node);
+                    if matches!(result, Err(StoreError::Unavailable(_))) {
+                        observations.unreachable_nodes.push(node);
+                    }
+                })
             };
             let take_spare_node = || spare_nodes.lock().pop_front();
             let candidates = std::iter::once(planned.nodes[position]).chain(std::iter::from_fn(take_spare_node));

@@ -193,3 +193,23 @@ async fn upload_succeeds_if_three_of_twelve_nodes_pause_before_its_block_is_plac
     (4..7).try_for_each(|store_index| cluster.destroy_node(Node::Store(store_index)))?;
     verify_object(&cluster.create_client(0), &location, body.len()).await
 }
+
+#[tokio::test]
+async fn upload_succeeds_if_three_of_twelve_nodes_die_before_its_block_is_placed() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
+    cluster.wait_until_none_is_avoided().await?;
+    let (body, location) = (create_body(COPIED_BLOCK_SIZE), locate_key("key"));
+    let mut stream = BufReader::new(TcpStream::connect(cluster.get_address(Node::Store(0))).await?);
+    stream.write_all(cluster.create_request_head(LOADER_KEY, "PUT", &location, body.len())?.as_bytes()).await?;
+    stream.write_all(&body[..body.len() - 1]).await?;
+
+    // Node 0 does not ping these, so it learns of them only from its writes or from the next list of impaired nodes.
+    [4, 8, 11].into_iter().try_for_each(|store_index| cluster.kill_node(Node::Store(store_index)))?;
+    stream.write_all(&body[body.len() - 1..]).await?;
+
+    let mut status_line = String::new();
+    stream.read_line(&mut status_line).await?;
+    assert!(status_line.contains(" 200 "), "{status_line}");
+    (1..4).try_for_each(|store_index| cluster.destroy_node(Node::Store(store_index)))?;
+    verify_object(&cluster.create_client(0), &location, body.len()).await
+}
