@@ -8,7 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, UdpSocket};
 
 use crate::data_directory::DataDirectory;
-use crate::rpc::Identity;
+use crate::rpc::{Identity, enlarge_receive_window};
 use crate::topology::{NodeIndex, Role, Topology};
 
 #[derive(Debug, Clone, clap::Args)]
@@ -73,6 +73,7 @@ async fn prepare_node(role: Role, args: NodeArgs) -> anyhow::Result<(NodeContext
     let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
     let listener = bind_listener(bind_address).with_context(|| format!("cannot listen on {bind_address}"))?;
+    enlarge_receive_window(&listener)?;
     if common.keep_paths_active {
         let socket = UdpSocket::bind(bind_address).await.with_context(|| format!("cannot bind UDP {bind_address}"))?;
         tokio::spawn(refresh_paths(socket, topology.clone(), common.node_index));

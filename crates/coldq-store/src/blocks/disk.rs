@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::BlockRange;
+use super::page_cache::{RecentRanges, is_direct_read_cheaper};
 use crate::data_directory::{DataDirectory, create_directory};
 use crate::error::{StoreError, StoreResult};
 use crate::object::{Block, BlockId};
@@ -47,17 +48,32 @@ pub enum WriteMode {
     Repair,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadMode {
+    /// Fails instead of waiting for the disk.
+    CachedOnly,
+    Buffered,
+    /// Only the checksums pass the page cache.
+    Direct,
+}
+
 pub struct BlockDisk {
     directory: Arc<DataDirectory>,
     /// These files stay until they are replaced, because their other chunks may be the only intact ones.
     corrupt_blocks: Mutex<HashSet<BlockId>>,
     /// Some file systems, such as tmpfs, refuse `RWF_NOWAIT`.
     supports_nowait: AtomicBool,
+    recent_ranges: RecentRanges,
 }
 
 impl BlockDisk {
     pub fn open(directory: Arc<DataDirectory>, group_count: GroupIndex) -> io::Result<Self> {
-        let disk = Self { directory, corrupt_blocks: Mutex::default(), supports_nowait: true.into() };
+        let disk = Self {
+            directory,
+            corrupt_blocks: Mutex::default(),
+            supports_nowait: true.into(),
+            recent_ranges: RecentRanges::new(),
+        };
         (0..group_count).try_for_each(|group| create_directory(&disk.get_group_path(group)))?;
         create_directory(&disk.get_incoming_path())?;
         create_directory(&disk.directory.path.join(FOUNDED_GROUPS_DIRECTORY))?;
@@ -103,7 +119,7 @@ impl BlockDisk {
         let block = Block { id: BlockId::generate(0, 0), size: data.len() as u32 };
         write_file(file.as_file(), [&data, &Vec::from_iter(compute_checksums(block.id, &data).flatten())], false)?;
         let _ = posix_fadvise(file.as_file(), 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
-        read_verified_range(file.as_file(), BlockRange::new(block, &(0..block.size)), 0)?;
+        read_verified_range(file.as_file(), BlockRange::new(block, &(0..block.size)), ReadMode::Buffered)?;
         Ok(())
     }
 
@@ -133,8 +149,9 @@ impl BlockDisk {
         if !self.supports_nowait.load(Ordering::Relaxed) {
             return None;
         }
-        let file = File::open(self.get_block_path(range.block.id)).ok()?;
-        let result = read_verified_range(&file, range, libc::RWF_NOWAIT);
+        let file =
+            File::open(self.get_block_path(range.block.id)).ok().filter(|file| !is_direct_read_cheaper(file, range))?;
+        let result = read_verified_range(&file, range, ReadMode::CachedOnly);
         if result.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::EOPNOTSUPP)) {
             self.supports_nowait.store(false, Ordering::Relaxed);
         }
@@ -142,12 +159,23 @@ impl BlockDisk {
     }
 
     pub fn read_range(&self, range: BlockRange) -> StoreResult<Bytes> {
+        self.read_file(range, |file| is_direct_read_cheaper(file, range) && !self.recent_ranges.record_read(range))
+    }
+
+    fn read_file(&self, range: BlockRange, is_direct: impl FnOnce(&File) -> bool) -> StoreResult<Bytes> {
         let id = range.block.id;
         let file = File::open(self.get_block_path(id)).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => StoreError::MissingBlock(id.to_string()),
             _ => error.into(),
         })?;
-        read_verified_range(&file, range, 0).map_err(|error| {
+        // Some file systems refuse a direct read, so only a buffered one decides that the block is corrupt.
+        if is_direct(&file) {
+            if let Ok(bytes) = read_verified_range(&file, range, ReadMode::Direct) {
+                return Ok(bytes);
+            }
+            fcntl(&file, FcntlArg::F_SETFL(OFlag::empty())).map_err(io::Error::from)?;
+        }
+        read_verified_range(&file, range, ReadMode::Buffered).map_err(|error| {
             tracing::warn!("block {id} is corrupt: {error}");
             self.corrupt_blocks.lock().insert(id);
             StoreError::CorruptBlock(id.to_string())
@@ -164,7 +192,7 @@ impl BlockDisk {
         };
         let was_cached = self.try_read_cached_range(range).is_some();
         evict_block();
-        self.read_range(range)?;
+        self.read_file(range, |_| !was_cached)?;
         if !was_cached {
             evict_block();
         }
@@ -239,36 +267,79 @@ fn compute_checksums(id: BlockId, data: &[u8]) -> impl Iterator<Item = [u8; CHEC
     })
 }
 
-fn read_verified_range(file: &File, range: BlockRange, flags: libc::c_int) -> io::Result<Bytes> {
+fn read_verified_range(file: &File, range: BlockRange, mode: ReadMode) -> io::Result<Bytes> {
     let (block_size, offset, size) = (range.block.size as usize, range.offset as usize, range.size as usize);
     let (first_chunk, end_chunk) = (offset / CHUNK_SIZE, (offset + size).div_ceil(CHUNK_SIZE));
     let start = first_chunk * CHUNK_SIZE;
     // Read-ahead made a scan of some columns fetch a third more bytes; see `journal/store-data-path.md`.
     let _ = posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
-    let checksums =
-        read_bytes(file, block_size + first_chunk * CHECKSUM_SIZE, (end_chunk - first_chunk) * CHECKSUM_SIZE, flags)?;
-    let data = read_bytes(file, start, (end_chunk * CHUNK_SIZE).min(block_size) - start, flags)?;
+    let flags = if mode == ReadMode::CachedOnly { libc::RWF_NOWAIT } else { 0 };
+    let checksums = read_bytes(
+        file,
+        block_size + first_chunk * CHECKSUM_SIZE,
+        (end_chunk - first_chunk) * CHECKSUM_SIZE,
+        1,
+        flags,
+    )?;
+    let alignment = if mode == ReadMode::Direct {
+        fcntl(file, FcntlArg::F_SETFL(OFlag::O_DIRECT))?;
+        DIRECT_ALIGNMENT
+    } else {
+        1
+    };
+    let data = read_bytes(file, start, (end_chunk * CHUNK_SIZE).min(block_size) - start, alignment, flags)?;
     if !compute_checksums(range.block.id, &data).flatten().eq(checksums) {
         return Err(io::Error::other(format!("checksum mismatch in the {size} bytes at offset {offset}")));
     }
-    Ok(Bytes::from(data).slice(offset - start..offset - start + size))
+    Ok(data.slice(offset - start..offset - start + size))
 }
 
-/// Like `read_exact_at`, with `preadv2` flags and without first filling the buffer with zeros.
-fn read_bytes(file: &File, offset: usize, size: usize, flags: libc::c_int) -> io::Result<Vec<u8>> {
-    let mut buffer = Vec::<u8>::with_capacity(size);
-    while buffer.len() < size {
-        let length = buffer.len();
+/// Like `read_exact_at`, with `preadv2` flags and without first filling the buffer with zeros. The address and the
+/// length of the buffer are multiples of `alignment`.
+fn read_bytes(file: &File, offset: usize, size: usize, alignment: usize, flags: libc::c_int) -> io::Result<Bytes> {
+    let aligned_size = size.next_multiple_of(alignment);
+    let mut buffer = Vec::<u8>::with_capacity(aligned_size + alignment - 1);
+    let start = buffer.as_ptr().align_offset(alignment);
+    buffer.resize(start, 0);
+    while buffer.len() < start + size {
+        let length = buffer.len() - start;
         let destination =
-            libc::iovec { iov_base: buffer.spare_capacity_mut().as_mut_ptr().cast(), iov_len: size - length };
-        // SAFETY: the spare capacity has at least `size - length` bytes.
+            libc::iovec { iov_base: buffer.spare_capacity_mut().as_mut_ptr().cast(), iov_len: aligned_size - length };
+        // SAFETY: the spare capacity has at least `aligned_size - length` bytes.
         let result = unsafe { libc::preadv2(file.as_raw_fd(), &destination, 1, (offset + length) as i64, flags) };
         match usize::try_from(result) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            // SAFETY: `preadv2` has initialized `byte_count` bytes after `length`.
-            Ok(byte_count) => unsafe { buffer.set_len(length + byte_count) },
+            // SAFETY: `preadv2` has initialized `byte_count` bytes after the buffer's end.
+            Ok(byte_count) => unsafe { buffer.set_len(start + length + byte_count) },
             Err(_) => return Err(io::Error::last_os_error()),
         }
     }
-    Ok(buffer)
+    Ok(Bytes::from(buffer).slice(start..start + size))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_read_mode_returns_the_range_and_detects_a_flipped_bit() -> anyhow::Result<()> {
+        let data = Vec::from_iter((0..700_001).map(|_| rand::random::<u8>()));
+        let block = Block { id: BlockId::generate(0, 0), size: data.len() as u32 };
+        let checksums = Vec::from_iter(compute_checksums(block.id, &data).flatten());
+        let mut corrupt_data = data.clone();
+        corrupt_data[699_999] ^= 1;
+        for (content, is_padded) in [(&data, false), (&data, true), (&corrupt_data, false)] {
+            let file = NamedTempFile::new()?;
+            write_file(file.as_file(), [content, &checksums], is_padded)?;
+            for mode in [ReadMode::Buffered, ReadMode::Direct] {
+                for range in [0..700_001, 1..700_000, 300_001..700_001, 699_999..700_000] {
+                    let result = read_verified_range(&file.reopen()?, BlockRange::new(block, &range), mode);
+
+                    let expected_bytes = (*content == data).then(|| &data[range.start as usize..range.end as usize]);
+                    assert!(result.as_deref().ok() == expected_bytes, "range={range:?}, is_padded={is_padded}");
+                }
+            }
+        }
+        Ok(())
+    }
 }

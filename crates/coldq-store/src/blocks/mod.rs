@@ -7,12 +7,14 @@ mod deletion;
 mod disk;
 mod erasure;
 mod hedging;
+mod page_cache;
 mod placement;
 mod range_cache;
 mod read;
 pub mod recoding;
 pub mod repair;
 mod service;
+mod transfer_window;
 mod verification;
 mod write;
 
@@ -35,6 +37,7 @@ pub use self::range_cache::attach_permit;
 pub use self::read::PIECE_SIZE;
 use self::read::ReconstructionLimits;
 pub use self::service::BlockRequest;
+use self::transfer_window::TransferWindow;
 pub use self::write::UncommittedBlock;
 use crate::counters::Counters;
 use crate::data_directory::run_blocking;
@@ -50,6 +53,10 @@ use crate::topology::{NodeIndex, Role};
 const DISK_READ_THREAD_COUNT: usize = 8;
 /// Concurrent syncs share a commit of the file system's journal.
 const DISK_WRITE_THREAD_COUNT: usize = 32;
+/// At the 25 MB/s of a saturated machine of one core, this queue is shorter than TCP's retransmission timeout.
+const MIN_READ_WINDOW_BYTES: usize = 4 << 20;
+/// Three shards, because a write also waits for a sync.
+const MIN_WRITE_WINDOW_BYTES: usize = 6 << 20;
 const MARKER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A range of one file, or of a cached block.
@@ -78,6 +85,10 @@ pub struct BlockNode {
     reconstruction_limits: ReconstructionLimits,
     read_policy: HedgePolicy,
     write_policy: HedgePolicy,
+    /// Small reads have their own window, so that they do not wait behind a scan.
+    small_read_window: TransferWindow,
+    large_read_window: TransferWindow,
+    write_window: TransferWindow,
     deletions: DeletionQueue,
     pub cache: RangeCache,
     /// Held shared from copying a block here until the index records the copy, and exclusively by a sweep, which would
@@ -101,6 +112,9 @@ impl BlockNode {
             index,
             read_policy: HedgePolicy::for_reads(),
             write_policy: HedgePolicy::for_writes(),
+            small_read_window: TransferWindow::new(MIN_READ_WINDOW_BYTES),
+            large_read_window: TransferWindow::new(MIN_READ_WINDOW_BYTES),
+            write_window: TransferWindow::new(MIN_WRITE_WINDOW_BYTES),
             deletions: DeletionQueue::default(),
             cache: RangeCache::default(),
             sweep_lock: RwLock::default(),
@@ -135,6 +149,24 @@ impl BlockNode {
                 None => self.peers[peer_index].open_connection(),
             }
         }
+    }
+
+    /// Runs `transfer` within `window`, unless its first choice, `node`, is this one.
+    async fn run_in_window<T>(
+        &self,
+        window: &TransferWindow,
+        node: NodeIndex,
+        byte_count: usize,
+        transfer: impl Future<Output = T>,
+    ) -> T {
+        // Boxed, because each enclosing future would hold another copy of it.
+        let transfer = Box::pin(transfer);
+        if node == self.node_index {
+            return transfer.await;
+        }
+        let (output, queue_time) = window.run_transfer(byte_count, transfer).await;
+        self.health.record_window_latency(queue_time);
+        output
     }
 
     /// Returns the payload of the reply.

@@ -21,6 +21,7 @@ use crate::topology::NodeIndex;
 
 /// The largest range that is read at once.
 pub const PIECE_SIZE: u32 = 1 << 20;
+const MAX_SMALL_READ_SIZE: u32 = 128 << 10;
 /// For the shards that reconstructions fetch. The decoder takes twice as much again while it runs.
 const RECONSTRUCTION_BUDGET_BYTES: usize = 32 << 20;
 const MAX_HEDGE_CREDIT_BYTES: usize = 64 << 20;
@@ -76,7 +77,9 @@ impl BlockNode {
         while !range.is_empty() {
             let (position, start) = (range.start / shard_size, range.start % shard_size);
             let size = PIECE_SIZE.min(shard_size - start).min(range.len() as u32);
-            pieces.push(self.read_shard(located, position as usize, start..start + size).await?);
+            let window = if size <= MAX_SMALL_READ_SIZE { &self.small_read_window } else { &self.large_read_window };
+            let read = self.read_shard(located, position as usize, start..start + size);
+            pieces.push(self.run_in_window(window, located.nodes[position as usize], size as usize, read).await?);
             range.start += size;
         }
         Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })

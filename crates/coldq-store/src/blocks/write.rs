@@ -133,10 +133,7 @@ impl BlockNode {
         loop {
             let (nodes, file_count) = place_block();
             let has_too_many_files = || place_block().1 < file_count;
-            match self
-                .clone()
-                .write_files(id, data.clone(), nodes, file_count, &observations, has_too_many_files)
-                .await
+            match self.clone().write_files(id, data.clone(), nodes, file_count, &observations, has_too_many_files).await
             {
                 Err(_) if has_too_many_files() => id = BlockId::generate(id.group, id.epoch),
                 result => return result,
@@ -179,7 +176,10 @@ impl BlockNode {
             };
             let take_spare_node = || spare_nodes.lock().pop_front();
             let candidates = std::iter::once(planned.nodes[position]).chain(std::iter::from_fn(take_spare_node));
-            let (holder, ()) = self.run_hedged(&self.write_policy, candidates, 1, write_to_node).await?[0];
+            let write = self.run_hedged(&self.write_policy, candidates, 1, write_to_node);
+            let (holder, ()) = self
+                .run_in_window(&self.write_window, planned.nodes[position], shards[position].len(), write)
+                .await?[0];
             let attempts = attempts.lock();
             let abandoned_attempts = attempts.iter().filter(|attempt| attempt.0 == position && attempt.1 != holder);
             spare_nodes.lock().extend(abandoned_attempts.map(|&(_, node)| node));

@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 pub use self::assessment::HealthAssessment;
 pub use self::peers::{PeerHealth, Route};
 pub use self::slowness::{MIN_SLOW_SCORE, SlownessTracker};
+pub use self::throughput::ThroughputMeter;
 use crate::index::client::IndexClient;
 use crate::index::protocol::Query;
 use crate::topology::{GroupIndex, GroupMask, NodeIndex};

@@ -78,6 +78,8 @@ pub struct PeerHealth {
     ping_latency: LatencyTracker,
     /// On a saturated link, a ping waits in the same queues as the blocks.
     transfer_latency: LatencyTracker,
+    /// The wait for a transfer window. While that is long, the peers are probably saturated too.
+    window_latency: LatencyTracker,
     route_change: Notify,
     /// Requests a report before the periodic one.
     pub(super) report_signal: Notify,
@@ -99,6 +101,7 @@ impl PeerHealth {
             impaired_nodes: Mutex::default(),
             ping_latency: LatencyTracker::new(MIN_LATE_PING_THRESHOLD),
             transfer_latency: LatencyTracker::new(MIN_BUSY_PING_TIMEOUT),
+            window_latency: LatencyTracker::new(MIN_BUSY_PING_TIMEOUT),
             route_change: Notify::new(),
             report_signal: Notify::new(),
         })
@@ -164,6 +167,10 @@ impl PeerHealth {
         self.update_link(node, |link| link.reply_time = Some(Instant::now()));
     }
 
+    pub fn record_window_latency(&self, latency: Duration) {
+        self.window_latency.record_latency(latency);
+    }
+
     pub fn record_transfer(&self, byte_count: usize) {
         self.network_throughput.add_bytes(byte_count);
     }
@@ -213,16 +220,18 @@ impl PeerHealth {
                 self.update_link(node, |link| link.was_late |= latency > threshold && link.reply_time.is_some());
             }
             self.record_direct_reply(node, latency);
+            self.record_window_latency(Duration::ZERO);
         }
         self.update_link(node, |link| link.reply_time >= Some(start_time)) == Some(true)
             || count_replies() > initial_reply_count
     }
 
     fn get_ping_timeout(&self) -> Duration {
-        let overload_timeout = MAX_PING_TIMEOUT.min(OVERLOAD_LATENCY_FACTOR * self.transfer_latency.get_mean_latency());
+        let mean_latency = self.transfer_latency.get_mean_latency() + self.window_latency.get_mean_latency();
+        let overload_timeout = MAX_PING_TIMEOUT.min(OVERLOAD_LATENCY_FACTOR * mean_latency);
         let ping_timeout = PING_TIMEOUT_FACTOR * self.ping_latency.get_late_threshold();
         if self.is_network_busy() {
-            ping_timeout.max(self.transfer_latency.get_late_threshold())
+            ping_timeout.max(self.transfer_latency.get_late_threshold()).max(self.window_latency.get_late_threshold())
         } else {
             ping_timeout.max(overload_timeout)
         }

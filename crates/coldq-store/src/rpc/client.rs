@@ -18,8 +18,12 @@ use tokio::time::Instant;
 
 use super::frame::{Frame, FrameReader, MAX_FRAMES_PER_WRITE, write_frames};
 use super::handshake::{Identity, connect_to_peer};
+use super::socket_options::delay_acknowledgements;
 use crate::error::{StoreError, StoreResult};
 
+/// A batch waits for this fraction of the recent calls' latency, so it grows when the machines are saturated.
+const LATENCY_PER_BATCH_DELAY: u32 = 4;
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(24);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +61,21 @@ pub struct Peer {
 struct PeerCounts {
     disconnection_count: AtomicU64,
     reply_count: AtomicU64,
+    /// Recorded only if calls are batched.
+    mean_latency_us: AtomicU64,
+}
+
+impl PeerCounts {
+    fn record_latency(&self, latency: Duration) {
+        let latency_us = latency.min(2 * LATENCY_PER_BATCH_DELAY * MAX_BATCH_DELAY).as_micros() as u64;
+        let mean_us = self.mean_latency_us.load(Ordering::Relaxed);
+        self.mean_latency_us.store((7 * mean_us + latency_us) / 8, Ordering::Relaxed);
+    }
+
+    fn get_batch_delay(&self, min_delay: Duration) -> Duration {
+        let mean_latency = Duration::from_micros(self.mean_latency_us.load(Ordering::Relaxed));
+        (mean_latency / LATENCY_PER_BATCH_DELAY).min(MAX_BATCH_DELAY).max(min_delay)
+    }
 }
 
 impl Peer {
@@ -71,7 +90,7 @@ impl Peer {
         }
     }
 
-    /// Holds a call back for `batch_delay`, so that later calls share its packet.
+    /// Holds a call back for at least `batch_delay`, so that later calls share its packet.
     pub fn with_batch_delay(self, batch_delay: Duration) -> Self {
         Self { batch_delay, ..self }
     }
@@ -124,7 +143,12 @@ impl Peer {
         };
         let _registration = Registration { connection: &connection, call_id };
         let _ = connection.queue.send(Arc::downgrade(&frame));
-        reply_receiver.await.map_err(|_| {
+        let start_time = (!self.batch_delay.is_zero()).then(Instant::now);
+        let reply = reply_receiver.await;
+        if let Some(start_time) = start_time {
+            self.counts.record_latency(start_time.elapsed());
+        }
+        reply.map_err(|_| {
             let State::Closed(failure) = &*connection.state.lock() else {
                 unreachable!("only closing the connection drops the sender of a registered call");
             };
@@ -222,7 +246,7 @@ async fn exchange_frames(
     let (reader, writer) = stream.into_split();
     let result = tokio::select! {
         result = receive_replies(FrameReader::new(reader), state, counts) => result,
-        result = send_calls(writer, queue, batch_delay) => result,
+        result = send_calls(writer, queue, counts, batch_delay) => result,
     };
     result.err().unwrap_or_else(|| io::ErrorKind::ConnectionAborted.into())
 }
@@ -243,18 +267,20 @@ async fn receive_replies(mut reader: FrameReader, state: &Mutex<State>, counts: 
 async fn send_calls(
     mut writer: OwnedWriteHalf,
     mut queue: mpsc::UnboundedReceiver<Weak<Frame>>,
+    counts: &PeerCounts,
     batch_delay: Duration,
 ) -> io::Result<()> {
     while let Some(first_frame) = queue.recv().await {
         if batch_delay.is_zero() || queue.len() >= MAX_FRAMES_PER_WRITE {
             tokio::task::yield_now().await;
         } else {
-            tokio::time::sleep(batch_delay).await;
+            tokio::time::sleep(counts.get_batch_delay(batch_delay)).await;
         }
         let queued_frames = std::iter::once(first_frame).chain(std::iter::from_fn(|| queue.try_recv().ok()));
         let frames: Vec<Arc<Frame>> =
             queued_frames.take(MAX_FRAMES_PER_WRITE).filter_map(|frame| frame.upgrade()).collect();
         write_frames(&mut writer, &frames).await?;
+        delay_acknowledgements(writer.as_ref())?;
     }
     Ok(())
 }

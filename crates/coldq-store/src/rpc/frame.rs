@@ -2,13 +2,13 @@
 
 use std::borrow::Borrow;
 use std::io::{self, IoSlice};
-use std::os::fd::AsRawFd;
 
 use bytes::{Buf, BufMut, Bytes};
-use nix::errno::Errno;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+
+use super::socket_options::set_wake_threshold;
 
 const HEADER_SIZE: usize = 24;
 const MAX_FRAME_SIZE: usize = 64 << 20;
@@ -115,7 +115,7 @@ impl FrameReader {
             // A frame that arrives in many segments wakes this task once.
             has_wake_threshold |= buffer.remaining_mut() > MIN_WAKE_THRESHOLD;
             if has_wake_threshold {
-                self.set_wake_threshold(buffer.remaining_mut().max(1))?;
+                set_wake_threshold(self.0.get_ref().as_ref(), buffer.remaining_mut().max(1))?;
             }
         }
         let mut payload = Bytes::from(buffer.into_inner());
@@ -124,21 +124,5 @@ impl FrameReader {
             return Err(io::Error::other(format!("a frame of {size} bytes fails its checksum")));
         }
         Ok((message, payload))
-    }
-
-    /// Makes the socket readable once it has `byte_count` bytes, or once its receive buffer is full.
-    fn set_wake_threshold(&self, byte_count: usize) -> io::Result<()> {
-        let (socket, value) = (self.0.get_ref().as_ref().as_raw_fd(), byte_count as libc::c_int);
-        // SAFETY: the pointer and the length describe `value`.
-        let result = unsafe {
-            libc::setsockopt(
-                socket,
-                libc::SOL_SOCKET,
-                libc::SO_RCVLOWAT,
-                (&raw const value).cast(),
-                size_of_val(&value) as _,
-            )
-        };
-        Ok(Errno::result(result).map(drop)?)
     }
 }

@@ -6,8 +6,9 @@ use std::{fmt, io};
 use coldq_profile::{ClusterSecret, authenticate_incoming_peer, authenticate_outgoing_peer, configure_transport};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
+use super::socket_options::enlarge_receive_window;
 use crate::topology::{GroupIndex, NodeIndex, Role};
 
 /// No HTTP request starts with the first byte. The last byte is the protocol version.
@@ -41,7 +42,7 @@ impl fmt::Display for Identity {
 }
 
 pub async fn connect_to_peer(address: &str, identity: Identity, secret: &ClusterSecret) -> io::Result<TcpStream> {
-    let mut stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let mut stream = tokio::time::timeout(CONNECT_TIMEOUT, connect_socket(address)).await??;
     configure_transport(&stream)?;
     set_stall_timeout(&stream)?;
     let handshake = async {
@@ -53,6 +54,23 @@ pub async fn connect_to_peer(address: &str, identity: Identity, secret: &Cluster
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     Ok(stream)
+}
+
+/// Like `TcpStream::connect`, with a large receive window.
+async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+    let mut error = io::Error::other(format!("`{address}` has no IP address"));
+    for address in lookup_host(address).await? {
+        let connect = async {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+            enlarge_receive_window(&socket)?;
+            socket.connect(address).await
+        };
+        match connect.await {
+            Ok(stream) => return Ok(stream),
+            Err(connection_error) => error = connection_error,
+        }
+    }
+    Err(error)
 }
 
 pub async fn accept_peer(stream: &mut TcpStream, identity: Identity, secret: &ClusterSecret) -> io::Result<()> {

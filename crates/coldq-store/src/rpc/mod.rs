@@ -7,11 +7,13 @@ mod client;
 mod frame;
 mod handshake;
 mod server;
+mod socket_options;
 
 use bytes::Bytes;
 pub use client::{CallError, Peer};
 pub use handshake::{Identity, PROTOCOL_MAGIC};
 pub use server::{Reply, Server, Service};
+pub use socket_options::enlarge_receive_window;
 
 /// Makes a probe fill a packet of any usual MTU, so that it fails on a link that passes only small packets.
 pub static PROBE_PADDING: Bytes = Bytes::from_static(&[0; 9000]);
