@@ -191,7 +191,9 @@ impl Replica {
         let membership = self.raft.metrics().borrow_watched().membership_config.clone();
         let is_voting = matches!(&membership.get_joint_config()[..], [voters] if voters.contains(&raft_id))
             && matches!(*self.recovery.borrow(), Recovery::Complete)
-            && Instant::now() >= *self.network.silence_end_time.lock();
+            && Instant::now() >= *self.network.silence_end_time.lock()
+            // A damaged replica answers until its files have been replaced.
+            && self.damage.get_cause().is_none();
         let is_learner = !membership.voter_ids().any(|id| id == raft_id);
         let is_disk_stalled = self.is_disk_stalled();
         ReplicaStatus {
