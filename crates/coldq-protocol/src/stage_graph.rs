@@ -8,7 +8,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::cost::CostModel;
+use crate::cost::{CostModel, MAX_WORKER_COUNT};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct StageGraph {
@@ -18,6 +18,8 @@ pub struct StageGraph {
     pub cost_model: CostModel,
     /// The levels of every exchange. By default they are chosen by cost.
     pub exchange_level_count: Option<u32>,
+    /// The most tasks of a stage that run at once. A stage with more runs in waves.
+    pub max_running_task_count: Option<u32>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +146,10 @@ impl Stage {
 }
 
 impl StageGraph {
+    pub fn get_concurrency_limit(&self) -> u32 {
+        self.max_running_task_count.unwrap_or(MAX_WORKER_COUNT).max(1)
+    }
+
     pub fn get_stage(&self, stage_index: u32) -> &Stage {
         &self.stages[stage_index as usize]
     }

@@ -97,6 +97,7 @@ fn needs_census(query: &Query, ledger: &UsageLedger) -> bool {
     let replacement_count = ledger.samples.keys().filter(|key| key.generation > 0).count();
     let unreported_count = (plan.count_workers() as usize).saturating_sub(reported_indices.len()) + replacement_count;
     unreported_count as f64 > f64::from(plan.count_workers()) * MAX_UNREPORTED_FRACTION
+        || plan.phases.list_phases().any(|phase| phase.has_waves())
         || plan.is_only_worker_raced()
         || plan.is_detached
         || query.call_log.has_many_replacements()

@@ -12,6 +12,9 @@
 //! | Any other replacement | That, and a permit | W / 4 + 16 |
 //! | Helper | A permit for every four, and one second call | 5 x max(W / 4 + 8, 128) |
 //!
+//! In a phase with waves, W counts only the parents. Each generation of a parent claims its queue, and then makes one call
+//! for each missing task, and those of its [`RetryBudget`].
+//!
 //! A worker that reaches the function's time limit has one more replacement. A call that fails is repeated with the same
 //! generation, unless a heartbeat shows that it started the worker. Without a permit a query only gets slower: a lagging
 //! worker keeps its rows, and consumers run the tasks of a lost one.
@@ -27,6 +30,8 @@ use crate::query::Query;
 pub const HELPERS_PER_PERMIT: u32 = 4;
 /// A query cannot end without a coordinator, so other workers' faults must not use up their replacements.
 const FREE_COORDINATOR_GENERATION_COUNT: u32 = 16;
+/// A parent that loses a whole window at once, as when a launcher node fails, can fill it again.
+const FREE_FAILURE_COUNT: u32 = 20;
 /// Below Lambda's time limit, at which every worker needs a replacement, also one whose response reaches nobody.
 const FREE_GENERATION_INTERVAL: Duration = Duration::from_mins(12);
 
@@ -40,6 +45,27 @@ pub enum PermitKind {
 
 /// For each [`PermitKind`], the permits that one process has drawn or listed.
 pub type UsedPermits = [Mutex<BTreeSet<u32>>; 3];
+
+/// The calls that one parent may still lose in one phase. Without any, it runs its tasks itself.
+#[derive(Default)]
+pub struct RetryBudget {
+    commit_count: u32,
+    failure_count: u32,
+}
+
+impl RetryBudget {
+    pub fn record_commit(&mut self) {
+        self.commit_count += 1;
+    }
+
+    pub fn record_failure(&mut self) {
+        self.failure_count += 1;
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.failure_count >= self.commit_count / 4 + FREE_FAILURE_COUNT
+    }
+}
 
 impl Query {
     pub fn needs_permit(&self, worker_index: u32, generation: u32) -> bool {

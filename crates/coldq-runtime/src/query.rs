@@ -257,7 +257,7 @@ impl Query {
         refusal_count: u32,
         invocation_type: InvocationType,
     ) -> Result<InvokeOutput, CloudError> {
-        let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index);
+        let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index, role);
         let shared = SharedPayload { plan: self.encode_plan(), blobs };
         let (issued_unix_ms, is_event) = (self.platform.get_unix_ms(), invocation_type == InvocationType::Event);
         let payload =
@@ -266,7 +266,8 @@ impl Query {
             if let Role::Helper { piece, .. } = role { piece.list_cuts().map(|cut| cut.index).sum() } else { 0 };
         // An environment serves one function. With the same choice in every query, a worker finds the one that its
         // predecessor has left warm.
-        let function_index = worker_index + generation + piece_index + refusal_count;
+        let first_index = if let Role::Task(call) = role { call.task.task_index } else { worker_index };
+        let function_index = first_index + generation + piece_index + refusal_count;
         let function_name = self.plan.deployment.format_function_name(function_index);
         self.platform.invoker.invoke_function(&function_name, invocation_type, payload).await
     }

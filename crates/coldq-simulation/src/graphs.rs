@@ -192,7 +192,7 @@ impl GraphBuilder {
         });
         let (cost_model, exchange_level_count) = (self.cost_model, self.exchange_level_count);
         Workload {
-            graph: StageGraph { stages: stages.collect(), cost_model, exchange_level_count },
+            graph: StageGraph { stages: stages.collect(), cost_model, exchange_level_count, ..StageGraph::default() },
             row_count,
             is_sorted,
         }

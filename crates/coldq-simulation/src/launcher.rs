@@ -259,6 +259,8 @@ impl Call {
             state.counters.helper_count += 1;
             state.counters.returned_piece_count +=
                 u64::from(reply.is_some_and(|reply| !reply.content.piece.is_empty()));
+        } else if role.get("Task").is_some() {
+            state.counters.task_call_count += 1;
         } else {
             state.counters.replacement_count += u64::from(generation > 0);
         }

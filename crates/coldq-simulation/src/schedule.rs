@@ -63,12 +63,29 @@ pub fn run_schedule_with_policy(
     injected_bug: Option<InjectedBug>,
     policy: &Policy,
 ) -> Result<ScheduleSummary> {
+    run_limited_schedule(seed, injected_bug, policy, None)
+}
+
+/// Like [`run_schedule_with_policy`], with wider stages and a concurrency limit that most of them exceed.
+pub fn run_schedule_in_waves(seed: u64, policy: &Policy) -> Result<ScheduleSummary> {
+    run_limited_schedule(seed, None, policy, Some(1 + seed as u32 % 16))
+        .context("in waves (add `--waves` to replay it)")
+}
+
+fn run_limited_schedule(
+    seed: u64,
+    injected_bug: Option<InjectedBug>,
+    policy: &Policy,
+    max_running_task_count: Option<u32>,
+) -> Result<ScheduleSummary> {
     use ClientBehavior::{Cancels, Detaches, IsKilled, SetsShortTimeout, Waits};
     let rng = &mut SmallRng::seed_from_u64(seed);
     let profile = draw_profile(rng)?;
     // More than 93 workers make a launch tree of two levels, and more than 128 use running signals.
     let is_wide = profile.launcher.account_concurrency > 20 && rng.random_bool(0.01);
-    let workload = GraphBuilder::build_random_workload(rng.random(), if is_wide { 160 } else { 9 });
+    let max_task_count = if is_wide { 160 } else { max_running_task_count.map_or(9, |count| count * 3) };
+    let mut workload = GraphBuilder::build_random_workload(rng.random(), max_task_count);
+    workload.graph.max_running_task_count = max_running_task_count;
     let behavior =
         [Waits, Waits, Waits, Waits, Detaches, IsKilled, IsKilled, Cancels, SetsShortTimeout][rng.random_range(0..9)];
     let description =

@@ -97,6 +97,8 @@ pub struct Counters {
     pub client_invocation_count: u64,
     pub replacement_count: u64,
     pub helper_count: u64,
+    /// Invocations that ran one task for a parent.
+    pub task_call_count: u64,
     /// Helpers whose response had their piece.
     pub returned_piece_count: u64,
     pub refused_invocation_count: u64,

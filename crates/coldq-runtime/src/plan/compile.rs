@@ -7,7 +7,7 @@ use coldq_protocol::{Deployment, QueryRecord, StageGraph};
 use super::blobs::BlobCompressor;
 use super::buckets::count_buckets;
 use super::phase::MAX_RACED_TASK_SECONDS;
-use super::{BlobLayout, Blobs, PhaseLog, Plan, SharedPayload, StagePlan, encode_blob};
+use super::{BlobLayout, Blobs, PhaseLog, Plan, Role, SharedPayload, StagePlan, encode_blob};
 use crate::{Policy, QueryRequest, RuntimeError};
 
 /// Uploading this much takes the client 40 ms, about as long as the GET that it saves the workers.
@@ -78,11 +78,12 @@ fn add_first_phase(plan: &mut Plan) {
     let estimated_stages = if phase.has_decision() { schedule_from_estimates(&plan.graph) } else { Vec::new() };
     let estimated_stages: Vec<StagePlan> = estimated_stages.into_iter().map(StagePlan::from).collect();
     plan.worker_count = phase.workers.end;
-    plan.peak_worker_count = estimated_stages.iter().map(|stage| stage.task_count).fold(plan.worker_count, u32::max);
+    let width = estimated_stages.iter().chain(&phase.stages).map(|stage| stage.task_count).fold(0, u32::max);
+    plan.peak_worker_count = width.min(plan.graph.get_concurrency_limit()).max(plan.worker_count);
     let bucket_count = count_buckets(&phase.stages).max(count_buckets(&estimated_stages));
     plan.bucket_count = bucket_count.min(plan.deployment.scratch_bucket_count.into()) as u32;
     let is_cheap = matches!(&phase.stages[..], [stage] if stage.estimated_task_seconds <= MAX_RACED_TASK_SECONDS);
-    let is_narrow = (2..=MAX_RACED_WORKER_COUNT).contains(&plan.worker_count);
+    let is_narrow = (2..=MAX_RACED_WORKER_COUNT).contains(&plan.worker_count) && !phase.has_waves();
     plan.is_launch_raced = plan.policy.invokes_twins && !plan.is_detached && (is_cheap || is_narrow);
     plan.phases.insert_phase(phase);
 }
@@ -96,7 +97,7 @@ fn select_inline_blobs(plan: &mut Plan, blobs: &mut Blobs) -> Vec<Vec<Bytes>> {
     }
     plan.blob_layout = BlobLayout::new(blobs);
     let parts = plan.blob_layout.split_into_parts(blobs);
-    let count_bytes = |root_index| plan.select_blobs(blobs, root_index).0.values().map(Bytes::len).sum();
+    let count_bytes = |root_index| plan.select_blobs(blobs, root_index, Role::Worker).0.values().map(Bytes::len).sum();
     let payload_sizes: Vec<usize> = roots.map(count_bytes).collect();
     if payload_sizes.iter().sum::<usize>() > MAX_CLIENT_PAYLOAD_BYTES
         || payload_sizes.iter().any(|&size| size > MAX_PAYLOAD_BYTES)

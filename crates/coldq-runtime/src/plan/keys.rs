@@ -12,6 +12,9 @@
 //! | `heartbeat.secondary.ID.WORKER.GENERATION` | | The usage of a watchdog or a duplicate |
 //! | `client` | | The lease of the client that has launched the query |
 //! | `launch.WORKER` | `If-None-Match` | A launcher of a later phase is invoking its roots, from this one on |
+//! | `throttled.STAGE` | `If-None-Match` | The first refused worker of the phase that starts with this stage |
+//! | `queue.STAGE.WORKER.GENERATION` | `If-None-Match` | A parent is invoking its tasks of that phase |
+//! | `lease.CALL` | | The time at which the invocation of one such task was running |
 //! | `permit.KIND.N` | `If-None-Match` | One of the query's permits for further invocations is used |
 //! | `watchdog.GENERATION` | `If-None-Match` | A process is invoking this watchdog |
 //! | `failure` | `If-None-Match` | A worker is about to commit a failure |
@@ -21,7 +24,7 @@ use std::fmt;
 
 use coldq_aws::ObjectLocation;
 
-use super::{MAX_COORDINATOR_COUNT, Plan, TaskId};
+use super::{MAX_COORDINATOR_COUNT, Phase, Plan, TaskId};
 use crate::commit_object::SegmentId;
 use crate::launch_limit::PermitKind;
 
@@ -69,6 +72,18 @@ impl Plan {
 
     pub fn locate_launch_claim(&self, first_worker_index: u32) -> ObjectLocation {
         self.locate_scratch(first_worker_index, format_args!("launch.{first_worker_index}"))
+    }
+
+    pub fn locate_throttling_signal(&self, phase: &Phase) -> ObjectLocation {
+        self.locate_scratch(self.bucket_count / 2, format_args!("throttled.{}", phase.first_stage_index))
+    }
+
+    pub fn locate_queue_claim(&self, phase: &Phase, worker_index: u32, generation: u32) -> ObjectLocation {
+        self.locate_scratch(worker_index, format_args!("queue.{}.{worker_index}.{generation}", phase.first_stage_index))
+    }
+
+    pub fn locate_task_lease(&self, call_id: u64) -> ObjectLocation {
+        self.locate_scratch(call_id as u32, format_args!("lease.{call_id:016x}"))
     }
 
     pub fn locate_client_lease(&self) -> ObjectLocation {

@@ -11,6 +11,7 @@ mod keys;
 mod launch_tree;
 mod payload;
 mod phase;
+mod waves;
 
 use std::ops::Range;
 
@@ -23,7 +24,7 @@ pub use compile::{CompiledPlan, compile_plan};
 pub use inputs::{CommitList, InputSource};
 pub use keys::SECONDARY_GROUP;
 pub use launch_tree::{CLIENT_CALL_INTERVAL, LaunchTree, WORKER_CALL_INTERVAL};
-pub use payload::{Invocation, Reply, Role, SharedPayload};
+pub use payload::{Invocation, Reply, Role, SharedPayload, TaskCall};
 pub use phase::{Phase, PhaseLog, StagePlan};
 
 use crate::Policy;
@@ -131,7 +132,8 @@ impl Plan {
     /// Returns the most workers that one stage uses or one phase launches.
     pub fn get_width(&self) -> u32 {
         let launched_counts = self.phases.list_phases().map(|phase| phase.workers.len() as u32);
-        launched_counts.chain(self.list_stages().map(|(_, stage)| stage.task_count)).max().unwrap_or(0)
+        let task_counts = self.list_stages().map(|(_, stage)| stage.task_count.min(self.graph.get_concurrency_limit()));
+        launched_counts.chain(task_counts).max().unwrap_or(0)
     }
 
     pub fn count_coordinators(&self) -> u32 {
@@ -149,7 +151,7 @@ impl Plan {
     }
 
     pub fn get_owner(&self, task: TaskId) -> u32 {
-        self.get_phase(task.stage_index).get_worker(self.get_stage(task.stage_index).first_slot + task.task_index)
+        self.get_phase(task.stage_index).get_owner(task)
     }
 
     /// Returns a worker's tasks in the order in which it runs them.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_protocol::schedule::StageKind;
@@ -38,10 +39,22 @@ fn deserialize_blobs<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Blobs
 pub enum Role {
     /// Launches the worker's children and runs its tasks.
     Worker,
+    /// Runs and commits one of the tasks that the worker queues as a parent.
+    Task(TaskCall),
     /// Computes one piece of one of the worker's tasks, and returns it in its response.
     Helper { task: TaskId, piece: Piece },
     /// Takes the place of a coordinator of a query without a client. It is an `Event`, which the launcher runs again if it is lost too.
     Watchdog,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskCall {
+    pub task: TaskId,
+    /// Names the lease that the invocation renews after each `lease_interval`.
+    pub call_id: u64,
+    pub lease_interval: Duration,
+    /// For how long the parent expects to have tasks of the stage that wait for a slot.
+    pub queue_duration: Duration,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -65,6 +78,10 @@ pub struct Reply {
     pub is_superseded: bool,
     /// True if the invocation ended before its work did.
     pub needs_replacement: bool,
+    /// True if the task of a [`Role::Task`] is committed.
+    pub is_task_committed: bool,
+    /// True if that invocation has spent most of its time waiting for a core.
+    pub is_contended: bool,
     /// Set if the invocation failed before it had stored a heartbeat, so that only this response shows that it ran.
     #[serde(default)]
     pub unrecorded_error: Option<String>,
@@ -100,14 +117,18 @@ impl Plan {
     }
 
     /// Returns those of `blobs` that the payload of `worker_index` carries.
-    pub fn select_blobs(&self, blobs: &Blobs, worker_index: u32) -> Blobs {
+    pub fn select_blobs(&self, blobs: &Blobs, worker_index: u32, role: Role) -> Blobs {
         if !self.blob_layout.is_stored() {
             return blobs.clone();
         }
         let workers = self.list_children(Some(worker_index)).chain([worker_index]);
-        let tasks = workers.flat_map(|worker_index| self.list_tasks(worker_index));
-        let mut indices: BTreeSet<u32> = tasks.flat_map(|task| self.list_blob_indices(task)).collect();
-        if self.phases.get_last_phase().is_next_launcher(worker_index) {
+        let tasks = match role {
+            Role::Task(TaskCall { task, .. }) | Role::Helper { task, .. } => vec![task],
+            Role::Worker | Role::Watchdog => workers.flat_map(|worker_index| self.list_tasks(worker_index)).collect(),
+        };
+        let mut indices: BTreeSet<u32> = tasks.into_iter().flat_map(|task| self.list_blob_indices(task)).collect();
+        let phase = self.phases.get_last_phase();
+        if role == Role::Worker && (phase.is_next_launcher(worker_index) || phase.waves.is_planned) {
             indices.extend((0..self.graph.stages.len() as u32).flat_map(|index| self.list_program_blobs(index)));
         }
         Blobs(indices.into_iter().filter_map(|index| Some((index, blobs.0.get(&index)?.clone()))).collect())

@@ -13,6 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::assignment::{WorkerPool, assign_workers};
 use super::buckets::assign_shards;
+use super::waves::Waves;
 use super::{CLIENT_CALL_INTERVAL, CommitList, LaunchTree, MAX_COORDINATOR_COUNT, Plan, TaskId, WORKER_CALL_INTERVAL};
 
 /// A race triples the final task's work, so it is limited to tasks below these figures.
@@ -39,6 +40,7 @@ pub struct Phase {
     pub launcher_count: u32,
     /// Counts from the first of `workers`.
     pub(super) tree: LaunchTree,
+    pub waves: Waves,
     pub scheduled_unix_ms: u64,
     /// What the decision had seen of the earlier stages that this phase reads.
     pub commit_lists: Vec<CommitList>,
@@ -100,6 +102,7 @@ impl Phase {
 
     pub fn is_resident(&self, worker_index: u32) -> bool {
         self.find_slot(worker_index).is_some_and(|slot| slot < self.resident_count)
+            && !(self.has_waves() && self.is_optional_worker(worker_index))
     }
 
     /// Returns true for a resident worker that may have to invoke workers of the next phase.
@@ -115,11 +118,12 @@ impl Phase {
         slot.into_iter().flat_map(move |slot| roots.clone().skip(slot as usize).step_by(launcher_count as usize))
     }
 
-    /// Returns a worker's tasks in the order in which it runs them.
+    /// Returns a worker's tasks in the order in which it runs them, apart from those that it queues as a parent.
     pub fn list_tasks(&self, worker_index: u32) -> impl Iterator<Item = TaskId> {
         let tasks = (self.first_stage_index..).zip(&self.stages).filter_map(move |(stage_index, stage)| {
             let task_index = self.find_slot(worker_index)?.checked_sub(stage.first_slot)?;
-            (task_index < stage.task_count).then_some(TaskId { stage_index, task_index })
+            let is_queued = self.waves.is_planned && stage_index < self.get_last_task().stage_index;
+            (task_index < stage.task_count && !is_queued).then_some(TaskId { stage_index, task_index })
         });
         let is_racing = self.is_last_task_raced && (1..MAX_COORDINATOR_COUNT).contains(&worker_index);
         tasks.chain(is_racing.then(|| self.get_last_task()))
@@ -179,7 +183,7 @@ impl Plan {
         let previous_phase = stage_count.checked_sub(1).map(|stage_index| self.get_phase(stage_index));
         let inherited_workers = previous_phase
             .iter()
-            .flat_map(|phase| phase.list_workers().take(phase.resident_count as usize))
+            .flat_map(|phase| phase.list_workers().take_while(|&index| phase.is_resident(index)))
             .collect_vec();
         let finish_seconds = observations.predict_remaining_seconds(self.graph.cost_model, earlier_schedule);
         let get_free_seconds = |&worker_index: &u32| {
@@ -188,12 +192,18 @@ impl Plan {
         };
         let free_seconds = inherited_workers.iter().map(get_free_seconds).collect();
         let mut slot_count = assign_workers(&mut stages, WorkerPool { free_seconds, finish_seconds });
+        let follows_waves = previous_phase.is_some_and(Phase::has_waves);
+        let waves = Waves::new(&stages, slot_count, self.graph.get_concurrency_limit(), follows_waves);
+        if waves.is_planned {
+            slot_count = waves.parent_count.max(inherited_workers.len() as u32);
+        }
         let has_decision = stages.last()?.is_decision();
         // Without a client to supervise them, the coordinators replace each other.
         if self.is_detached || has_decision {
             slot_count = slot_count.max(MAX_COORDINATOR_COUNT);
         }
         let resident_count = match stages.last()?.kind {
+            StageKind::Decision { .. } if waves.is_planned => waves.parent_count.max(MAX_COORDINATOR_COUNT),
             StageKind::Decision { resident_count, .. } => {
                 resident_count.min(self.policy.max_resident_count).clamp(MAX_COORDINATOR_COUNT, slot_count)
             }
@@ -215,6 +225,7 @@ impl Plan {
             workers,
             resident_count,
             launcher_count,
+            waves,
             scheduled_unix_ms: now_unix_ms,
             commit_lists: Vec::new(),
         })

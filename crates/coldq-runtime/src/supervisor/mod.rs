@@ -7,6 +7,7 @@
 
 mod child;
 mod exit;
+mod refusal;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -32,7 +33,6 @@ use crate::query::Query;
 const MAX_CRASH_COUNT: u32 = 8;
 /// A client that has never reached the launcher fails the query after this long.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// No child can have written a heartbeat earlier.
 const FIRST_LIST_DELAY: Duration = Duration::from_millis(350);
 const TWIN_EXIT_DELAY: Duration = Duration::from_millis(100);
@@ -90,6 +90,7 @@ enum Event {
     PermitDrawn { child_index: usize, generation: u32, is_acquired: bool },
     Claimed { child_index: usize, generation: u32 },
     ExitChecked { child_index: usize, has_exited: bool },
+    Released { child_index: usize },
     Ignored,
 }
 
@@ -150,13 +151,10 @@ impl Supervisor {
         self.state.lock().last_launch_error.clone()
     }
 
-    /// Stops launching one child that the launcher keeps refusing, and returns it. The caller must run its tasks.
-    pub fn release_refused_child(&self) -> Option<u32> {
-        let mut state = self.state.lock();
-        let is_refused = |child: &&mut Child| matches!(child.phase, Phase::Refused) && child.refusal_count >= 2;
-        let child = state.children.iter_mut().find(is_refused)?;
-        child.phase = Phase::Done;
-        Some(child.worker_index)
+    /// Returns false if every child has ended, or is being refused repeatedly.
+    pub fn has_admitted_child(&self) -> bool {
+        let is_refused = |child: &Child| matches!(child.phase, Phase::Refused) && child.refusal_count >= 2;
+        self.state.lock().children.iter().any(|child| !child.is_done() && !is_refused(child))
     }
 
     pub async fn supervise_children(&self) -> SupervisionEnd {
@@ -236,6 +234,7 @@ impl Supervisor {
             Event::ExitChecked { child_index, has_exited: false } => {
                 state.children[child_index].has_pending_request = false
             }
+            Event::Released { child_index } => state.children[child_index].phase = Phase::Done,
             Event::Ignored => {}
         }
         None
@@ -404,17 +403,16 @@ impl Supervisor {
         // Lambda answers 409 while a function is being updated or is pending, and then starts nothing.
         let may_have_started = error.kind == CloudErrorKind::Transient;
         state.last_launch_error = Some(error.message);
+        if error.kind == CloudErrorKind::Throttled && self.release_optional_child(state, child_index, events) {
+            return None;
+        }
         // A child whose connection broke after it started keeps running, and its heartbeats show whether it does.
         let child = &mut state.children[child_index];
         child.is_response_awaited &= child.generation != generation;
         if child.generation == generation && matches!(child.phase, Phase::Starting { .. }) {
             child.phase = Phase::Refused;
-            // Coordinators retry sooner, because a query needs one of them to end.
-            let is_coordinator = child.worker_index < self.query.plan.count_coordinators();
-            let max_delay = if is_coordinator { MAX_REFUSAL_DELAY / 10 } else { MAX_REFUSAL_DELAY };
-            let delay = (Duration::from_millis(100) * (1 << child.refusal_count.min(8))).min(max_delay);
+            let delay = self.query.platform.add_jitter(self.choose_retry_delay(child));
             child.refusal_count += 1;
-            let delay = self.query.platform.add_jitter(delay);
             // Only generation 1 is free for every worker. An outage must not use up the others.
             let needs_next_generation = may_have_started && generation == 0;
             let worker_index = child.worker_index;

@@ -203,9 +203,12 @@ impl Worker {
         let meter = &self.query.platform.request_meter;
         let last_error = meter.find_last_error(self.started_at);
         HeartbeatBody {
-            usage: self.measure_usage().add_scaled(&self.estimate_helper_usage(), 1.0),
+            usage: self
+                .measure_usage()
+                .add_scaled(&self.estimate_helper_usage(), 1.0)
+                .add_scaled(&self.task_calls.estimate_usage(), 1.0),
             written_unix_ms: self.query.platform.get_unix_ms(),
-            running_helper_count: self.count_running_helpers(),
+            running_helper_count: self.count_running_helpers() + self.task_calls.count_open_calls(),
             is_launch_throttled: self.query.is_launch_throttled.load(Ordering::Relaxed),
             worker_start_ms: self.start_timeline_ms,
             attempts: self.running_attempts.list_attempts(),

@@ -18,7 +18,7 @@ use super::readiness::FoundCommit;
 use crate::commit_object::{COMMITTER_LENGTH, Committer, SliceRecord, encode_commit};
 use crate::error::classify_cloud_error;
 use crate::final_usage::compute_success_usage;
-use crate::plan::{InputSource, TaskId};
+use crate::plan::{InputSource, Role, TaskId};
 use crate::report::Report;
 use crate::usage_ledger::{InvocationKey, UsageSample};
 
@@ -31,7 +31,8 @@ impl Worker {
         let (worker_index, generation, start_ms) = (self.index, self.generation, self.start_timeline_ms);
         let usage = self.measure_usage();
         let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or(usage));
-        let usage = usage.add_scaled(&self.estimate_helper_usage(), 1.0);
+        let usage =
+            usage.add_scaled(&self.estimate_helper_usage(), 1.0).add_scaled(&self.task_calls.estimate_usage(), 1.0);
         let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage, twin_usage, task };
         (InvocationKey { worker_index, generation, start_ms }, sample)
     }
@@ -39,7 +40,10 @@ impl Worker {
     /// `task` is the one whose output carries `report`.
     fn add_usage_to_report(&self, task: TaskId, report: &mut Report) {
         let (key, sample) = self.sample_usage(task);
-        report.ledger.insert_sample(key, sample);
+        // The usage of a task call returns in its response, and counts as its parent's.
+        if !matches!(self.role, Role::Task(_)) {
+            report.ledger.insert_sample(key, sample);
+        }
         report.ledger.is_launch_throttled |= self.query.is_launch_throttled.load(Ordering::Relaxed);
     }
 
@@ -79,7 +83,9 @@ impl Worker {
             self.cache_own_slices(task, &own_tasks, &outputs);
         } else if self.is_own_task(task) && winner.worker_index == self.index {
             // A twin may win a commit before it learns that it must exit.
-            if winner.generation >= self.generation + u32::from(self.has_twin()) {
+            // A parent shares its index and generation with the invocations of its tasks.
+            let is_shared = self.has_twin() || plan.get_phase(task.stage_index).has_waves();
+            if winner.generation >= self.generation + u32::from(is_shared) {
                 self.mark_superseded();
             }
         }

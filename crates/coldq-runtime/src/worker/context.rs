@@ -21,6 +21,7 @@ use super::readiness::KnownCommits;
 use super::scope::Scope;
 use super::split::HelperCall;
 use super::stopwatch::Stopwatch;
+use super::waves::TaskCalls;
 use crate::commit_object::SliceRecord;
 use crate::plan::{Invocation, Phase, Role, TaskId};
 use crate::platform::find_median;
@@ -36,6 +37,10 @@ pub enum WorkerEnd {
     WorkDone,
     /// See [`crate::plan::Reply::piece`].
     PieceComputed(Bytes),
+    /// See [`crate::plan::Reply::is_task_committed`].
+    TaskCommitted {
+        is_contended: bool,
+    },
     /// Another process committed the outcome.
     OutcomeSeen,
     OutcomeCommitted(Box<Outcome>),
@@ -65,6 +70,8 @@ pub struct Worker {
     pub index: u32,
     pub generation: u32,
     pub role: Role,
+    /// From the call until the start of this invocation.
+    pub start_delay: Duration,
     pub is_payload_stale: bool,
     /// See [`Invocation::is_event`].
     pub is_event: bool,
@@ -83,6 +90,7 @@ pub struct Worker {
     /// Of the latest own task that can be split.
     pub forecast: Mutex<SharedForecast>,
     pub helpers: Mutex<Vec<HelperCall>>,
+    pub task_calls: TaskCalls,
     pub running_attempts: RunningAttempts,
     /// Runs while an executor does, and while one waits for a producer.
     pub execution_time: Stopwatch,
@@ -115,7 +123,8 @@ impl Worker {
         scope: Scope,
     ) -> Result<Self, RuntimeError> {
         let Invocation { worker_index: index, generation, role, issued_unix_ms, is_event, shared } = invocation;
-        let is_payload_stale = platform.get_time_since(issued_unix_ms) > STALE_PAYLOAD_AGE;
+        let start_delay = platform.get_time_since(issued_unix_ms);
+        let is_payload_stale = start_delay > STALE_PAYLOAD_AGE;
         let query = Arc::new(Query::new(platform, shared.decode_plan()?, shared, Some(index)));
         let mode = match generation {
             0 if is_payload_stale => LaunchMode::LaunchMissing,
@@ -131,6 +140,7 @@ impl Worker {
             index,
             generation,
             role,
+            start_delay,
             is_payload_stale,
             is_event,
             secondary_id: OnceLock::new(),
@@ -143,6 +153,7 @@ impl Worker {
             own_slices: Mutex::default(),
             forecast: Mutex::default(),
             helpers: Mutex::default(),
+            task_calls: TaskCalls::default(),
             running_attempts: RunningAttempts::default(),
             execution_time: Stopwatch::default(),
             wait_time: Stopwatch::default(),

@@ -25,13 +25,16 @@ mod steal_schedule;
 mod stealing;
 mod stopwatch;
 mod watchdog;
+mod waves;
 
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_protocol::{TaskExecutor, decode_invocation, encode_record};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::future::FusedFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -49,8 +52,8 @@ use crate::plan::{Invocation, Phase, Reply, Role, TaskId};
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
 use crate::{Platform, RuntimeError};
 
-/// How often a parent without further tasks looks for a child that the launcher refuses.
-const TAKEOVER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// How often a worker without further tasks looks whether it waits only for children that the launcher refuses.
+const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker fails after the store has not answered for this long. It could not see an outcome, and has probably been
 /// replaced.
 const MAX_OUTAGE_SECONDS: u32 = 10;
@@ -152,6 +155,8 @@ async fn is_duplicate(worker: &Worker) -> bool {
 async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
     if let Role::Helper { task, piece } = worker.role {
         return worker.run_helper(task, piece).await;
+    } else if let Role::Task(call) = worker.role {
+        return worker.run_task_call(call).await;
     } else if worker.role == Role::Watchdog {
         return worker.run_watchdog().await;
     }
@@ -168,9 +173,10 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
     };
     let run_phases = async {
         while let Some(phase) = phase_receiver.next().await {
-            run_own_tasks(worker, phase).await;
-            if worker.is_resident(phase) && !worker.is_coordinator() {
-                worker.back_up_decision(phase.get_last_task()).await;
+            tokio::select! {
+                biased;
+                () = run_phase(worker, phase) => {}
+                () = worker.watch_throttling(phase).then(|()| pending()) => {}
             }
         }
     };
@@ -190,18 +196,20 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
         );
         match never {}
     }
-    let run_tasks = async {
-        run_phases.await;
+    let wait_until_refused = async {
         // A parent that only waited would hold one of the few concurrency slots for which its children wait.
-        while !children_done.is_cancelled() {
-            let release_later_child = || supervisors.lock().iter().find_map(|later| later.release_refused_child());
-            match worker.children.release_refused_child().or_else(release_later_child) {
-                Some(child_index) => worker.take_over_worker(child_index).await,
-                None => timeout(TAKEOVER_CHECK_INTERVAL, children_done.cancelled()).await.unwrap_or(()),
-            }
+        while worker.is_resident(worker.query.plan.phases.get_last_phase())
+            || worker.children.has_admitted_child()
+            || supervisors.lock().iter().any(|later| later.has_admitted_child())
+        {
+            sleep(REFUSAL_CHECK_INTERVAL).await;
         }
     };
-    futures::join!(supervise_children, run_tasks);
+    tokio::select! {
+        biased;
+        () = supervise_children.then(|()| pending()) => {}
+        _ = run_phases.then(|()| children_done.run_until_cancelled(wait_until_refused)) => {}
+    }
     WorkerEnd::WorkDone
 }
 
@@ -232,10 +240,45 @@ async fn supervise_workers(worker: &Worker, supervisor: &Supervisor) {
     }
 }
 
-/// Each task starts when the previous one sends its commit, which hides that PUT.
-async fn run_own_tasks(worker: &Arc<Worker>, phase: &Phase) {
+async fn run_phase(worker: &Arc<Worker>, phase: &Phase) {
+    let (last_task, mut planned_tasks) = (phase.get_last_task(), run_planned_tasks(worker, phase).boxed().fuse());
+    let back_up_decision = async || {
+        if worker.is_resident(phase) && !worker.is_coordinator() {
+            worker.back_up_decision(last_task).await;
+        }
+    };
+    if !phase.has_waves() {
+        let run_one_wave = async {
+            (&mut planned_tasks).await;
+            back_up_decision().await;
+        };
+        phase.waves.throttled.run_until_cancelled(run_one_wave).await;
+    }
+    let planned_tasks = if planned_tasks.is_terminated() { ready(()).boxed() } else { planned_tasks.boxed() };
+    match phase.find_parent_slot(worker.index) {
+        _ if !phase.has_waves() => return,
+        None => planned_tasks.await,
+        Some(slot) => {
+            if !worker.run_waves(phase, slot, planned_tasks).await {
+                return worker.mark_superseded();
+            }
+        }
+    }
+    if phase.list_tasks(worker.index).any(|task| task == last_task) {
+        worker.run_task(last_task, TaskMode::Own).await;
+    }
+    back_up_decision().await;
+}
+
+/// Runs the worker's tasks until the phase has waves. Each starts when the previous one sends its commit, which hides
+/// that PUT.
+async fn run_planned_tasks(worker: &Arc<Worker>, phase: &Phase) {
     let run_task = |task: TaskId| async move {
-        worker.run_task(task, TaskMode::Own).await;
+        tokio::select! {
+            biased;
+            () = worker.run_task(task, TaskMode::Own) => {}
+            () = worker.wait_until_requeued(phase, task) => {}
+        }
         worker.own_slices.lock().retain(|(consumer, ..), _| *consumer != task);
     };
     let mut running_tasks = FuturesUnordered::new();
@@ -245,6 +288,7 @@ async fn run_own_tasks(worker: &Arc<Worker>, phase: &Phase) {
     while !worker.is_superseded() || worker.is_coordinator() {
         let is_latest_committing = *worker.committing_task.lock() == latest_task;
         if (running_tasks.is_empty() || running_tasks.len() == 1 && is_latest_committing)
+            && !phase.has_waves()
             && let Some(task) = tasks.next()
         {
             running_tasks.push(run_task(task));

@@ -80,13 +80,17 @@ impl Worker {
         }
     }
 
+    fn has_open_calls(&self) -> bool {
+        self.count_running_helpers() + self.task_calls.count_open_calls() > 0
+    }
+
     pub fn sample_recorded_usage(&self) -> RecordedUsage {
-        RecordedUsage { usage: self.measure_usage(), has_helpers: self.count_running_helpers() > 0 }
+        RecordedUsage { usage: self.measure_usage(), has_helpers: self.has_open_calls() }
     }
 
     /// Returns true if a heartbeat is due because of requests, fees or helpers, which a census cannot extrapolate.
     pub fn is_record_outdated(&self, RecordedUsage { usage: recorded_usage, has_helpers }: &RecordedUsage) -> bool {
-        if *has_helpers != (self.count_running_helpers() > 0) {
+        if *has_helpers != self.has_open_calls() {
             return true;
         }
         let (plan, usage) = (&self.query.plan, self.measure_usage().add_scaled(recorded_usage, -1.0));

@@ -15,7 +15,7 @@ use crate::client_lease::SINGLE_WORKER_CLEANUP_AGE;
 use crate::diagnosis::DIAGNOSIS_TIMEOUT;
 use crate::error::convert_to_failure;
 use crate::outcome::read_outcome;
-use crate::plan::{Reply, Role};
+use crate::plan::{Phase, Reply, Role};
 use crate::platform::limit_duration;
 use crate::result_files::delete_unnamed_files;
 use crate::scratch::{delete_locations, delete_scratch};
@@ -79,6 +79,10 @@ impl Worker {
                 run_step("record the helper's exit", self.exit_running_query()).await;
                 Reply { piece, ..Reply::default() }
             }
+            WorkerEnd::TaskCommitted { is_contended } => {
+                run_step("record the task's exit", self.exit_running_query()).await;
+                Reply { is_task_committed: true, is_contended, ..Reply::default() }
+            }
             WorkerEnd::Promoted { .. } => {
                 timeout(ABANDONED_WRITE_TIMEOUT, self.write_heartbeat(None)).await.ok();
                 run_step("record the watchdog's exit", self.exit_running_query()).await;
@@ -127,7 +131,7 @@ impl Worker {
     /// The response may reach nobody, since the client may have gone and the parent reaches its time limit first.
     async fn enqueue_replacement(&self, deadline: Instant) -> Result<(), CloudError> {
         match self.role {
-            Role::Helper { .. } => Ok(()),
+            Role::Helper { .. } | Role::Task(_) => Ok(()),
             Role::Worker if self.is_superseded() && !self.is_coordinator() => Ok(()),
             role => self.query.enqueue_worker(self.index, self.generation + 1, role, None, deadline).await.map(drop),
         }
@@ -199,6 +203,7 @@ impl Worker {
         // One that waits for a write would be taken for a silent one.
         let needs_heartbeat = !has_heartbeat
             || self.query.plan.needs_last_heartbeat(self.index, self.generation)
+            || self.query.plan.phases.list_phases().any(Phase::has_waves)
             || scratch.poll_abandoned_writes();
         if self.role == Role::Worker && !self.is_superseded() && needs_heartbeat {
             self.write_heartbeat(None).await?;

@@ -63,7 +63,10 @@ impl Worker {
             if let Some(candidate) = candidate.filter(|_| idle_time.is_none_or(Stopwatch::is_running)) {
                 let (task, state) =
                     (source.get_producer(candidate.task_index), schedule.get_state(candidate.task_index));
-                let is_overdue = candidate.is_overdue && self.query.plan.policy.steals_overdue_tasks;
+                // A task that waits in its parent's queue is late by design.
+                let has_waves =
+                    matches!(self.role, Role::Task(_)) || self.query.plan.get_phase(task.stage_index).has_waves();
+                let is_overdue = candidate.is_overdue && self.query.plan.policy.steals_overdue_tasks && !has_waves;
                 if is_overdue && self.steal_overdue_task(task, state, typical_duration).await? {
                     continue;
                 }
@@ -184,15 +187,6 @@ impl Worker {
         Some(self.query.platform.get_time_since(u64::from_le_bytes(stored.body[..].try_into().ok()?)))
     }
 
-    /// Runs the tasks of a worker that could not be launched. One that another worker has claimed is left to that one.
-    pub async fn take_over_worker(self: &Arc<Self>, worker_index: u32) {
-        for task in self.query.plan.list_tasks(worker_index) {
-            if !self.probe_committer(task).await {
-                self.terminate_on_error(self.steal_task(task, &mut StealState::default()).await).await;
-            }
-        }
-    }
-
     /// Runs the final task if its worker is lost. The outcome ends the invocation.
     pub async fn watch_final_task(self: &Arc<Self>, task: TaskId) -> Infallible {
         let mut state = StealState::default();
@@ -209,7 +203,7 @@ impl Worker {
         }
     }
 
-    async fn terminate_on_error(&self, result: Result<(), TaskError>) {
+    pub async fn terminate_on_error(&self, result: Result<(), TaskError>) {
         if let Err(error) = result {
             match self.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {}
         }

@@ -195,7 +195,12 @@ impl QueryModel {
             });
         }
         ScaledWorkload {
-            graph: StageGraph { stages, cost_model: self.cost_model, exchange_level_count: self.exchange_level_count },
+            graph: StageGraph {
+                stages,
+                cost_model: self.cost_model,
+                exchange_level_count: self.exchange_level_count,
+                ..StageGraph::default()
+            },
             expected_checksum: sum_checksums((0..block_count).map(compute_block_checksum)),
         }
     }

@@ -47,6 +47,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create("scan-984", "28.6", Cluster::ONE_CORE_984, model_aggregate(2000, 478.0 * GB, 3915.0, Division::Resumes)),
         create("asof-984", "38.0", Cluster::ONE_CORE_984, model_aggregate(1803, 268.0 * GB, 5253.0, Division::Repeats)),
         create("shuffle-984", "over 60", Cluster::ONE_CORE_984, model_large_shuffle()),
+        create("waves-984", "", Cluster::ONE_CORE_984, model_aggregate(8000, 2e3 * GB, 16e3, Division::Resumes)),
+        Scenario { profile_name: "aws-default", ..on_240("quota-1000", "", model_large_join()) },
         create(
             "asof-48",
             "7.2 to 7.6",

@@ -22,6 +22,7 @@ mod stalled_writes;
 mod suspension;
 mod watchdog;
 mod watchdog_calls;
+mod waves;
 
 use std::sync::Arc;
 

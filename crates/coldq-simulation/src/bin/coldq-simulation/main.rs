@@ -12,7 +12,8 @@ use coldq_profile::Profile;
 use coldq_protocol::Usage;
 use coldq_runtime::Policy;
 use coldq_simulation::{
-    Counters, GraphBuilder, InjectedBug, Measurement, Shape, measure_query, run_schedule, run_seeds, run_simulation,
+    Counters, GraphBuilder, InjectedBug, Measurement, Shape, measure_query, run_schedule, run_schedule_in_waves,
+    run_seeds, run_simulation,
 };
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -31,6 +32,9 @@ enum Command {
         /// Breaks the protocol on purpose.
         #[arg(long)]
         bug: Option<InjectedBug>,
+        /// Sets a concurrency limit that most stages exceed.
+        #[arg(long, conflicts_with = "bug")]
+        waves: bool,
     },
     /// Prints the distribution of one query's simulated latency, requests and cost.
     Measure(MeasureArgs),
@@ -113,14 +117,15 @@ fn main() -> Result<()> {
     let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).with_target(false);
     subscriber.with_timer(SimulatedTime::default()).with_ansi(false).with_writer(std::io::stderr).init();
     match Command::parse() {
-        Command::Check { seeds, bug } => check_schedules(seeds.get_range(), bug),
+        Command::Check { seeds, bug, waves } => check_schedules(seeds.get_range(), bug, waves),
         Command::Measure(arguments) => measure_shape(&arguments),
         Command::MeasureScenarios(arguments) => scenario_report::measure_scenarios(&arguments),
     }
 }
 
-fn check_schedules(seeds: Range<u64>, bug: Option<InjectedBug>) -> Result<()> {
-    let results = run_seeds(seeds.clone(), |seed| run_schedule(seed, bug));
+fn check_schedules(seeds: Range<u64>, bug: Option<InjectedBug>, has_waves: bool) -> Result<()> {
+    let results =
+        run_seeds(seeds.clone(), |seed| if has_waves { run_schedule_in_waves(seed) } else { run_schedule(seed, bug) });
     let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
     errors.iter().take(20).for_each(|error| eprintln!("{error:#}"));
     ensure!(errors.is_empty(), "{} of {} schedules broke a promise", errors.len(), results.len());

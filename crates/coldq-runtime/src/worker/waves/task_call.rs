@@ -1,0 +1,132 @@
+//! Both ends of an invocation that runs one task for its parent.
+//!
+//! It has no heartbeat, so that no listing grows with the number of tasks. Its response reports a crash and its usage.
+//! Only a pause is silent: the invocation renews a lease, whose interval is long while later tasks hide a delay.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldq_aws::CloudError;
+use coldq_protocol::{Usage, decode_record};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin};
+use crate::plan::{Reply, Role, TaskCall};
+use crate::worker::attempt::TaskMode;
+use crate::worker::context::{Worker, WorkerEnd};
+
+/// A refusal returns before this, and the median invocation starts after it.
+const START_DELAY: Duration = Duration::from_millis(290);
+/// For the renewal's PUT.
+const LEASE_MARGIN: Duration = Duration::from_millis(700);
+/// An invocation is contended if it has waited this many times as long for a core as it has used one. The core is then
+/// busy for 85% of the time even if requests arrive at random.
+const MAX_RUN_QUEUE_RATIO: f64 = 6.0;
+
+/// The calls of one parent.
+#[derive(Default)]
+pub struct TaskCalls {
+    /// By call ID.
+    open_calls: Mutex<BTreeMap<u64, Instant>>,
+    closed_usage: Mutex<Usage>,
+    /// Until then, tasks are predicted to wait for the slot of this invocation.
+    pub(super) queue_end_time: Mutex<Option<Instant>>,
+}
+
+fn estimate_call_usage(called_at: Instant) -> Usage {
+    Usage {
+        worker_seconds: called_at.elapsed().saturating_sub(START_DELAY).as_secs_f64(),
+        invocation_count: 1,
+        ..Usage::default()
+    }
+}
+
+impl TaskCalls {
+    pub fn count_open_calls(&self) -> u32 {
+        self.open_calls.lock().values().filter(|called_at| called_at.elapsed() > START_DELAY).count() as u32
+    }
+
+    pub fn estimate_usage(&self) -> Usage {
+        let add_call = |usage: Usage, &called_at: &Instant| usage.add_scaled(&estimate_call_usage(called_at), 1.0);
+        self.open_calls.lock().values().fold(*self.closed_usage.lock(), add_call)
+    }
+}
+
+/// Closes a call when it returns or is abandoned.
+struct CallGuard<'a> {
+    calls: &'a TaskCalls,
+    call_id: u64,
+    reported_usage: Option<Usage>,
+}
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        let estimate = self.calls.open_calls.lock().remove(&self.call_id).map(estimate_call_usage);
+        let mut closed_usage = self.calls.closed_usage.lock();
+        *closed_usage = closed_usage.add_scaled(&self.reported_usage.or(estimate).unwrap_or_default(), 1.0);
+    }
+}
+
+impl Worker {
+    /// Returns true if a helper would take a slot from a task that has yet to start.
+    pub fn is_task_queued_behind(&self) -> bool {
+        self.task_calls.queue_end_time.lock().is_some_and(|end_time| Instant::now() < end_time)
+    }
+
+    /// Returns a default reply if the invocation has crashed.
+    pub(super) async fn call_task(&self, call: TaskCall, refusal_count: u32) -> Result<Reply, CloudError> {
+        self.task_calls.open_calls.lock().insert(call.call_id, Instant::now());
+        let mut guard = CallGuard { calls: &self.task_calls, call_id: call.call_id, reported_usage: None };
+        let result = self.query.invoke_worker(self.index, self.generation, Role::Task(call), refusal_count).await;
+        let output = result.inspect_err(|_| guard.reported_usage = Some(Usage::default()))?;
+        let reply = decode_record::<Reply>(&output.payload).ok().filter(|_| !output.is_function_error);
+        guard.reported_usage = reply.as_ref().map(|reply| reply.usage);
+        Ok(reply.unwrap_or_default())
+    }
+
+    /// Returns once the lease of a call that has just been made has expired.
+    pub(super) async fn wait_for_silence(&self, call: TaskCall) {
+        let (platform, location) = (&self.query.platform, self.query.plan.locate_task_lease(call.call_id));
+        let mut renewed_unix_ms = platform.get_unix_ms() + (START_TIMEOUT + self.start_delay).as_millis() as u64;
+        let get_time_until_expiry = |renewed_unix_ms: u64| {
+            let duration = call.lease_interval + LEASE_MARGIN + compute_congestion_margin(platform);
+            platform.get_time_until(renewed_unix_ms + duration.as_millis() as u64)
+        };
+        loop {
+            sleep(get_time_until_expiry(renewed_unix_ms)).await;
+            let lease = platform.find_object(&location, None).await.ok().flatten();
+            let written_unix_ms = lease.and_then(|lease| lease.body[..].try_into().ok()).map_or(0, u64::from_le_bytes);
+            renewed_unix_ms = renewed_unix_ms.max(written_unix_ms.min(platform.get_unix_ms()));
+            if get_time_until_expiry(renewed_unix_ms).is_zero() {
+                return;
+            }
+        }
+    }
+
+    pub async fn run_task_call(self: &std::sync::Arc<Self>, call: TaskCall) -> WorkerEnd {
+        // The payload does not show whether the phase has changed to waves.
+        self.query.plan.get_phase(call.task.stage_index).waves.record_refusal(u32::MAX);
+        let initial_queue_time = (self.query.platform.run_queue_meter)();
+        *self.task_calls.queue_end_time.lock() = Some(Instant::now() + call.queue_duration);
+        tokio::select! {
+            biased;
+            () = self.run_task(call.task, TaskMode::Own) => {}
+            never = self.renew_task_lease(call) => match never {},
+        }
+        let queue_time = (self.query.platform.run_queue_meter)().saturating_sub(initial_queue_time);
+        let is_contended = queue_time.as_secs_f64() > self.measure_usage().cpu_seconds * MAX_RUN_QUEUE_RATIO;
+        WorkerEnd::TaskCommitted { is_contended: is_contended && queue_time > self.start_delay }
+    }
+
+    async fn renew_task_lease(&self, call: TaskCall) -> Infallible {
+        let location = self.query.plan.locate_task_lease(call.call_id);
+        sleep(call.lease_interval).await;
+        loop {
+            let body = Bytes::copy_from_slice(&self.query.platform.get_unix_ms().to_le_bytes());
+            futures::join!(self.query.scratch.write_object(&location, vec![body]), sleep(call.lease_interval)).0.ok();
+        }
+    }
+}

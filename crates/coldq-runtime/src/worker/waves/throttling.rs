@@ -1,0 +1,57 @@
+//! Changes a phase that was launched as one wave to waves, after the launcher has refused some of its workers.
+//!
+//! The supervisor that gets the refusals creates the phase's `throttled` key. A worker that finds it finishes the task
+//! that it can compute, and then exits unless it is a parent. So no consumer holds a slot for which a producer waits.
+
+use std::future::pending;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::failure_detector::START_TIMEOUT;
+use crate::plan::{Phase, TaskId};
+use crate::worker::context::Worker;
+
+/// The least interval between polls of the key. It grows with the age of the phase.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(150);
+
+impl Worker {
+    /// Polls until `phase` has waves. A worker that computes need not know, unless it is a parent.
+    pub async fn watch_throttling(&self, phase: &Phase) {
+        let (platform, location) = (&self.query.platform, self.query.plan.locate_throttling_signal(phase));
+        let is_optional = phase.is_optional_worker(self.index);
+        let may_be_throttled = phase.workers.clone().next_back().is_some_and(|index| phase.is_optional_worker(index));
+        while may_be_throttled && !phase.has_waves() {
+            sleep(MIN_POLL_INTERVAL * is_optional.into()).await;
+            if is_optional && self.execution_time.is_running() && !self.wait_time.is_running() {
+                continue;
+            }
+            if let Ok(Some(signal)) = platform.find_object(&location, None).await {
+                self.query.is_launch_throttled.store(true, Ordering::Relaxed);
+                return phase.waves.record_refusal(signal.body[..].try_into().map_or(u32::MAX, u32::from_le_bytes));
+            }
+            let age = platform.get_time_since(phase.scheduled_unix_ms);
+            sleep(MIN_POLL_INTERVAL.max(if is_optional { age } else { age / 2 })).await;
+        }
+    }
+
+    /// Returns if `phase` changes to waves while `task` still waits for a producer.
+    pub async fn wait_until_requeued(&self, phase: &Phase, task: TaskId) {
+        phase.waves.throttled.cancelled().await;
+        if task != phase.get_last_task() && matches!(self.find_ready_time(task).await, Ok(Some(_))) {
+            pending().await
+        }
+    }
+
+    /// Returns true if a worker that was invoked before `phase` changed to waves runs, or may be about to.
+    pub(super) async fn is_planned_worker_running(&self, phase: &Phase, worker_index: u32) -> bool {
+        let query = &self.query;
+        let start_delay = query.platform.get_time_since(query.plan.get_invocation_unix_ms(worker_index));
+        if start_delay < START_TIMEOUT.max(self.start_delay * 2) && !phase.waves.follows_refusal(worker_index) {
+            return true;
+        }
+        let heartbeats = query.list_worker_heartbeats(worker_index).await.unwrap_or_default();
+        heartbeats.iter().any(|heartbeat| query.find_recent_progress(heartbeat).is_some())
+    }
+}

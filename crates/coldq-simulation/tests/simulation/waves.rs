@@ -1,0 +1,151 @@
+//! Stages with more tasks than may run at once, because of the query's concurrency limit or the account's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use coldq_profile::Profile;
+use coldq_runtime::Policy;
+use coldq_simulation::{
+    Measurement, Shape, Workload, World, measure_query, run_schedule_in_waves, run_seeds, run_simulation,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{build_workload, run_with_seeds};
+
+const TASK_COUNT: u32 = 400;
+const CONCURRENCY_LIMIT: u32 = 64;
+const PARENT_COUNT: u64 = 4;
+
+fn build_limited_workload(shape: Shape, cpu_seconds: f64) -> Workload {
+    let mut workload = build_workload(shape, TASK_COUNT, cpu_seconds);
+    workload.graph.max_running_task_count = Some(CONCURRENCY_LIMIT);
+    workload
+}
+
+async fn run_query(world: &Arc<World>, workload: &Workload) -> Result<Measurement> {
+    measure_query(world, workload, Policy::default(), false).await
+}
+
+fn run_with_profile(change_profile: impl Fn(&mut Profile) + Sync, test: impl AsyncFn(Arc<World>) -> Result<()> + Sync) {
+    run_seeds(0..3, |seed| {
+        let mut profile = Profile::load("fault-free").unwrap();
+        change_profile(&mut profile);
+        run_simulation(profile, seed, &test).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"));
+    });
+}
+
+fn count_tasks(measurement: &Measurement) -> u64 {
+    measurement.statistics.stages.iter().map(|stage| u64::from(stage.task_count)).sum()
+}
+
+#[test]
+fn random_schedules_in_waves_keep_every_promise() {
+    let runs = run_seeds(0..600, |seed| run_schedule_in_waves(seed).unwrap_or_else(|error| panic!("{error:#}")));
+    let counters = runs.iter().map(|run| &run.counters).filter(|counters| counters.task_call_count > 0);
+    assert!(counters.clone().filter(|counters| counters.crash_count > 0).count() > 100);
+    assert!(counters.clone().filter(|counters| counters.pause_count > 0).count() > 100);
+    assert!(counters.clone().filter(|counters| counters.duplicate_count > 0).count() > 100);
+    assert!(counters.clone().filter(|counters| counters.replacement_count > 0).count() > 100);
+    assert!(counters.filter(|counters| counters.refused_invocation_count > 0).count() > 30);
+}
+
+#[test]
+fn waves_stay_within_the_concurrency_limit_and_repeat_no_task() {
+    for shape in [Shape::Aggregate, Shape::Broadcast, Shape::Shuffle, Shape::ElasticShuffle] {
+        let workload = build_limited_workload(shape, 2.0);
+        run_with_seeds("fault-free", 2, async |world| {
+            let policy = Policy { max_piece_count: 1, races_final_task: false, ..Policy::default() };
+            let measurement = measure_query(&world, &workload, policy, false).await?;
+            let counters = &measurement.counters;
+            ensure!(counters.max_running_worker_count == CONCURRENCY_LIMIT, "shape={shape:?}, counters={counters:?}");
+            ensure!(counters.attempt_count <= count_tasks(&measurement), "shape={shape:?}, counters={counters:?}");
+            ensure!(measurement.leaked_object_count == 0);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn replaced_parents_repeat_only_the_tasks_that_were_running() {
+    let workload = build_limited_workload(Shape::Aggregate, 2.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| faults.kill_time = Some(world.started_at + Duration::from_secs(9)));
+        let Measurement { counters, latency, .. } = run_query(&world, &workload).await?;
+        ensure!(counters.crash_count > PARENT_COUNT && counters.replacement_count == PARENT_COUNT, "{counters:?}");
+        ensure!(counters.task_call_count <= (TASK_COUNT + CONCURRENCY_LIMIT).into(), "counters={counters:?}");
+        ensure!(latency < Duration::from_secs(25), "latency={latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn duplicate_of_a_parent_makes_no_call() {
+    let workload = build_limited_workload(Shape::Aggregate, 1.0);
+    let duplicate_every_call = |profile: &mut Profile| profile.launcher.faults.duplicate_probability = 1.0;
+    run_with_profile(duplicate_every_call, async |world| {
+        run_query(&world, &workload).await?;
+        let call_count = world.list_workers().iter().filter(|worker| !worker.is_duplicate && !worker.is_helper).count();
+        ensure!(call_count as u64 <= u64::from(TASK_COUNT) + PARENT_COUNT, "call_count={call_count}");
+        Ok(())
+    });
+}
+
+#[test]
+fn paused_task_does_not_delay_the_query_until_it_resumes() {
+    let workload = build_limited_workload(Shape::Aggregate, 2.0);
+    let pause_workers = |profile: &mut Profile| {
+        let faults = &mut profile.launcher.faults;
+        (faults.pause_probability, faults.pause_window_seconds) = (0.03, 2.0);
+        (faults.pause_min_seconds, faults.pause_max_seconds) = (200.0, 201.0);
+    };
+    run_with_profile(pause_workers, async |world| {
+        let Measurement { counters, latency, .. } = run_query(&world, &workload).await?;
+        ensure!(counters.pause_count > 0 && latency < Duration::from_secs(30), "latency={latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn task_calls_are_bounded_if_every_response_is_lost() {
+    let workload = build_limited_workload(Shape::Aggregate, 0.5);
+    run_with_seeds("fault-free", 2, async |world| {
+        let lose_responses = async {
+            sleep(Duration::from_millis(100)).await;
+            world.change_faults(|faults| faults.are_invoke_responses_lost = true);
+        };
+        let counters = futures::join!(run_query(&world, &workload), lose_responses).0?.counters;
+        let max_call_count = u64::from(TASK_COUNT) * 5 / 4 + 20 * PARENT_COUNT;
+        ensure!((1..=max_call_count).contains(&counters.task_call_count), "counters={counters:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn query_that_is_wider_than_the_account_continues_in_waves() {
+    let workload = build_workload(Shape::Shuffle, TASK_COUNT, 2.0);
+    let limit_account = |profile: &mut Profile| profile.launcher.account_concurrency = TASK_COUNT / 2;
+    run_with_profile(limit_account, async |world| {
+        let measurement = run_query(&world, &workload).await?;
+        let Measurement { counters, latency, .. } = &measurement;
+        ensure!(counters.attempt_count <= count_tasks(&measurement) * 21 / 20, "counters={counters:?}");
+        ensure!(counters.task_call_count > 0 && *latency < Duration::from_secs(20), "latency={latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn query_that_is_wider_than_the_account_leaves_slots_for_lookups() {
+    let (workload, lookup) = (build_workload(Shape::Shuffle, 96, 1.0), build_workload(Shape::Scan, 1, 0.05));
+    let limit_account = |profile: &mut Profile| profile.launcher.account_concurrency = 24;
+    run_with_profile(limit_account, async |world| {
+        let lookups = (1..=20).map(async |index| {
+            sleep(Duration::from_millis(500) * index).await;
+            let (started_at, request) = (Instant::now(), world.create_request(Duration::from_secs(60)));
+            world.start_client().submit_query(request, &lookup.graph).await?.wait_for_outcome().await?.result?;
+            ensure!(started_at.elapsed() < Duration::from_secs(2), "index={index}: {:?}", started_at.elapsed());
+            Ok(())
+        });
+        futures::try_join!(run_query(&world, &workload), futures::future::try_join_all(lookups)).map(drop)
+    });
+}
