@@ -27,5 +27,7 @@ pub use machine::NetworkCosts;
 pub use measurement::{Measurement, measure_query};
 pub use scaled::{Division, QueryModel, ScaledWorkload, StageModel};
 pub use scenarios::{Cluster, QueryRun, Scenario, ScenarioRun, StageEnds, Traffic, list_scenarios};
-pub use schedule::{ScheduleSummary, run_schedule, run_schedule_in_waves, run_schedule_with_policy, run_seeds, run_seeds_on_threads};
+pub use schedule::{
+    ScheduleSummary, run_schedule, run_schedule_in_waves, run_schedule_with_policy, run_seeds, run_seeds_on_threads,
+};
 pub use world::{Counters, Faults, WorkerRecord, World, run_simulation};

@@ -136,6 +136,11 @@ impl Plan {
         launched_counts.chain(task_counts).max().unwrap_or(0)
     }
 
+    /// Returns the most tasks of a stage that can be running when none is queued any more.
+    pub fn count_last_wave(&self, stage_index: u32) -> u32 {
+        self.get_stage(stage_index).task_count.min(self.graph.get_concurrency_limit())
+    }
+
     pub fn count_coordinators(&self) -> u32 {
         self.worker_count.min(MAX_COORDINATOR_COUNT)
     }

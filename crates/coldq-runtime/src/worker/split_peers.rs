@@ -6,7 +6,8 @@ use crate::plan::TaskId;
 use crate::worker_census::list_commits;
 
 impl Worker {
-    /// Returns the committed fraction of the peers in the shard of a random one. `task` must have a peer.
+    /// Returns the committed fraction of the peers in the shard of a random one. `task` must have a peer. Only
+    /// the stage's last wave counts.
     ///
     /// Most tasks do not lag, and learn that from a GET, which costs a twelfth of a LIST. So if `should_probe`, the result
     /// is `None` unless that peer has committed.
@@ -25,6 +26,7 @@ impl Worker {
             list_commits(query, &[plan.locate_shard(TaskId { task_index: first_index, ..task })]).await.ok()?;
         let indices = first_index..stage.task_count.min(first_index + stage.shard_size);
         let peer_count = indices.len() - usize::from(indices.contains(&task.task_index));
-        (peer_count > 0).then(|| (commits.len() as f64 / peer_count as f64).min(1.0))
+        let wave_count = f64::from(stage.task_count) / f64::from(plan.count_last_wave(task.stage_index));
+        (peer_count > 0).then(|| (1.0 - (1.0 - commits.len() as f64 / peer_count as f64) * wave_count).clamp(0.0, 1.0))
     }
 }

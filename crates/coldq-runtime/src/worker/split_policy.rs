@@ -158,6 +158,7 @@ impl Worker {
             let previous_count = std::mem::replace(&mut throttled_count, self.measure_usage().throttled_request_count);
             if throttled_count > previous_count
                 || query.is_launch_throttled.load(Ordering::Relaxed)
+                || self.is_task_queued_behind()
                 || starved_time > CHECK_INTERVAL / 2
                 || Instant::now() < next_check_at
             {
@@ -232,14 +233,15 @@ impl Worker {
             // Each piece reads whole slices.
             estimate.setup_seconds += attempt.inputs.estimate_bytes_per_slice() / LINK_BYTES_PER_SECOND;
         }
+        let max_task_count = plan.graph.cost_model.max_task_count.min(plan.graph.get_concurrency_limit());
         Conditions {
             estimate,
             can_resume: stage.is_splittable && attempt.meter.get().is_some_and(|meter| meter.can_stop_scan()),
             max_piece_count: pieces.len() as u32,
-            peer_count: stage.task_count - 1,
+            peer_count: plan.count_last_wave(attempt.task.stage_index) - 1,
             planned_seconds: stage.estimated_task_seconds,
             sibling_count: (piece != Piece::WHOLE_TASK).then(|| piece.estimate_piece_count()),
-            cost_model: plan.graph.cost_model,
+            cost_model: CostModel { max_task_count, ..plan.graph.cost_model },
             can_afford_helpers: plan.cost_limit_dollars.is_none_or(|dollars| dollars >= MIN_COST_LIMIT_DOLLARS),
             is_store_congested: !estimate.is_slow && !compute_congestion_margin(&self.query.platform).is_zero(),
         }

@@ -41,7 +41,9 @@ fn count_tasks(measurement: &Measurement) -> u64 {
 
 #[test]
 fn random_schedules_in_waves_keep_every_promise() {
-    let runs = run_seeds(0..600, |seed| run_schedule_in_waves(seed, &Policy::default()).unwrap_or_else(|error| panic!("{error:#}")));
+    let runs = run_seeds(0..600, |seed| {
+        run_schedule_in_waves(seed, &Policy::default()).unwrap_or_else(|error| panic!("{error:#}"))
+    });
     let counters = runs.iter().map(|run| &run.counters).filter(|counters| counters.task_call_count > 0);
     assert!(counters.clone().filter(|counters| counters.crash_count > 0).count() > 100);
     assert!(counters.clone().filter(|counters| counters.pause_count > 0).count() > 100);
