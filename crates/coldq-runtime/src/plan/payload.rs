@@ -55,6 +55,8 @@ pub struct TaskCall {
     pub lease_interval: Duration,
     /// For how long the parent expects to have tasks of the stage that wait for a slot.
     pub queue_duration: Duration,
+    /// True if the account's concurrency limit has refused a call of the parent, or of its phase.
+    pub is_account_full: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

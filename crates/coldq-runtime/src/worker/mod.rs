@@ -135,6 +135,7 @@ async fn run_worker(worker: &Arc<Worker>) -> WorkerEnd {
         biased;
         end = run_role(worker) => end,
         end = worker.run_background_checks() => end,
+        end = worker.wait_until_blocking_replacement(), if worker.role == Role::Worker => end,
     }
 }
 

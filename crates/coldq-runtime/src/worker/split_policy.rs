@@ -158,7 +158,7 @@ impl Worker {
             let previous_count = std::mem::replace(&mut throttled_count, self.measure_usage().throttled_request_count);
             if throttled_count > previous_count
                 || query.is_launch_throttled.load(Ordering::Relaxed)
-                || self.is_task_queued_behind()
+                || self.is_task_queued_behind(estimate.is_slow)
                 || starved_time > CHECK_INTERVAL / 2
                 || Instant::now() < next_check_at
             {

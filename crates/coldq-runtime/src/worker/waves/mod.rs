@@ -12,6 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::future::pending;
 use std::iter::Peekable;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_aws::{CloudError, CloudErrorKind};
@@ -249,7 +250,8 @@ impl<'a> Dispatcher<'a> {
                 return AttemptEnd::Committed;
             }
             let (call_id, called_at) = (worker.query.platform.draw_random_bits(), Instant::now());
-            let call = TaskCall { task, call_id, lease_interval, queue_duration };
+            let is_account_full = refusal_count > 0 || worker.query.is_launch_throttled.load(Ordering::Relaxed);
+            let call = TaskCall { task, call_id, lease_interval, queue_duration, is_account_full };
             match select(worker.call_task(call, refusal_count).boxed(), worker.wait_for_silence(call).boxed()).await {
                 Either::Left((response, _)) => AttemptEnd::Returned(response, called_at.elapsed()),
                 Either::Right(((), response)) => AttemptEnd::Silent(response),

@@ -71,9 +71,11 @@ impl Drop for CallGuard<'_> {
 }
 
 impl Worker {
-    /// Returns true if a helper would take a slot from a task that has yet to start.
-    pub fn is_task_queued_behind(&self) -> bool {
+    /// Returns true if a helper would take a slot from a task that has yet to start. Other queries' tasks have no
+    /// precedence over the helpers of a worker that `is_slow`, which holds its own slot many times too long.
+    pub fn is_task_queued_behind(&self, is_slow: bool) -> bool {
         self.task_calls.queue_end_time.lock().is_some_and(|end_time| Instant::now() < end_time)
+            || matches!(self.role, Role::Task(call) if call.is_account_full && !is_slow)
     }
 
     /// Returns a default reply if the invocation has crashed.

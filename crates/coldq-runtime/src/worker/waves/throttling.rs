@@ -7,24 +7,29 @@ use std::future::pending;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::failure_detector::START_TIMEOUT;
-use crate::plan::{Phase, TaskId};
-use crate::worker::context::Worker;
+use crate::heartbeat::WorkerState;
+use crate::plan::{Phase, Role, TaskId};
+use crate::worker::context::{Worker, WorkerEnd};
 
 /// The least interval between polls of the key. It grows with the age of the phase.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// A slow worker exits if its replacement has not started at two checks in a row.
+const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Worker {
-    /// Polls until `phase` has waves. A worker that computes need not know, unless it is a parent.
+    /// Polls until `phase` has waves. A worker that computes need not know, unless it is a parent and its peers may be
+    /// about to free their slots.
     pub async fn watch_throttling(&self, phase: &Phase) {
         let (platform, location) = (&self.query.platform, self.query.plan.locate_throttling_signal(phase));
         let is_optional = phase.is_optional_worker(self.index);
         let may_be_throttled = phase.workers.clone().next_back().is_some_and(|index| phase.is_optional_worker(index));
         while may_be_throttled && !phase.has_waves() {
-            sleep(MIN_POLL_INTERVAL * is_optional.into()).await;
-            if is_optional && self.execution_time.is_running() && !self.wait_time.is_running() {
+            sleep(MIN_POLL_INTERVAL).await;
+            let is_early = platform.get_time_since(phase.scheduled_unix_ms) < START_TIMEOUT;
+            if (is_optional || is_early) && self.execution_time.is_running() && !self.wait_time.is_running() {
                 continue;
             }
             if let Ok(Some(signal)) = platform.find_object(&location, None).await {
@@ -32,7 +37,33 @@ impl Worker {
                 return phase.waves.record_refusal(signal.body[..].try_into().map_or(u32::MAX, u32::from_le_bytes));
             }
             let age = platform.get_time_since(phase.scheduled_unix_ms);
-            sleep(MIN_POLL_INTERVAL.max(if is_optional { age } else { age / 2 })).await;
+            sleep(if is_optional { age } else { age / 2 }).await;
+        }
+    }
+
+    /// Returns if this worker is slow, and may hold the slot for which its own replacement waits.
+    pub async fn wait_until_blocking_replacement(&self) -> WorkerEnd {
+        let (query, mut pending_generation) = (&self.query, None);
+        loop {
+            sleep(REPLACEMENT_CHECK_INTERVAL).await;
+            if query.progress.lock().is_fast != Some(false)
+                || !query.is_launch_throttled.load(Ordering::Relaxed)
+                || !query.plan.phases.get_last_phase().has_waves()
+            {
+                continue;
+            }
+            let heartbeats = query.list_worker_heartbeats(self.index).await.unwrap_or_default();
+            let successors = Vec::from_iter(heartbeats.iter().filter(|other| other.generation > self.generation));
+            let is_pending = successors.iter().all(|successor| successor.state == WorkerState::Claimed);
+            let generation = successors.iter().map(|successor| successor.generation).max().filter(|_| is_pending);
+            if let (Some(_), Some(generation)) = (std::mem::replace(&mut pending_generation, generation), generation) {
+                // The caller of the pending generation may exit, so an `Event` continues the query too.
+                let deadline = Instant::now() + REPLACEMENT_CHECK_INTERVAL;
+                if query.enqueue_worker(self.index, generation + 1, Role::Worker, None, deadline).await.is_ok() {
+                    self.mark_superseded();
+                    return WorkerEnd::WorkDone;
+                }
+            }
         }
     }
 

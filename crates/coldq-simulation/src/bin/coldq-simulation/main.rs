@@ -125,7 +125,7 @@ fn main() -> Result<()> {
 
 fn check_schedules(seeds: Range<u64>, bug: Option<InjectedBug>, has_waves: bool) -> Result<()> {
     let results = run_seeds(seeds.clone(), |seed| {
-        if has_waves { run_schedule_in_waves(seed, &coldq_runtime::Policy::default()) } else { run_schedule(seed, bug) }
+        if has_waves { run_schedule_in_waves(seed, &Policy::default()) } else { run_schedule(seed, bug) }
     });
     let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
     errors.iter().take(20).for_each(|error| eprintln!("{error:#}"));
