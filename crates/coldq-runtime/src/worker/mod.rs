@@ -34,7 +34,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldq_protocol::{TaskExecutor, decode_invocation, encode_record};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
-use futures::future::FusedFuture;
+use futures::future::{FusedFuture, join_all};
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -54,6 +54,8 @@ use crate::{Platform, RuntimeError};
 
 /// How often a worker without further tasks looks whether it waits only for children that the launcher refuses.
 const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A replacement with at most this many tasks starts the first one while it looks for its commit.
+const MAX_UNPROBED_TASK_COUNT: usize = 3;
 /// A worker fails after the store has not answered for this long. It could not see an outcome, and has probably been
 /// replaced.
 const MAX_OUTAGE_SECONDS: u32 = 10;
@@ -282,6 +284,11 @@ async fn run_planned_tasks(worker: &Arc<Worker>, phase: &Phase) {
         }
         worker.own_slices.lock().retain(|(consumer, ..), _| *consumer != task);
     };
+    // A replacement that started each committed task in turn would wait for as many GETs, and look slow meanwhile.
+    let earlier_tasks = Vec::from_iter(phase.list_tasks(worker.index).filter(|&task| task != phase.get_last_task()));
+    if worker.generation > 0 && earlier_tasks.len() > MAX_UNPROBED_TASK_COUNT {
+        join_all(earlier_tasks.into_iter().map(|task| worker.probe_committer(task))).await;
+    }
     let mut running_tasks = FuturesUnordered::new();
     let mut tasks = phase.list_tasks(worker.index);
     let mut latest_task = None;

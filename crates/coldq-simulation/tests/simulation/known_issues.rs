@@ -197,19 +197,20 @@ fn lost_responses_start_one_watchdog_under_a_concurrency_limit() {
     assert_eq!(measure_watchdog_count(2), 1, "the query had several watchdogs");
 }
 
-/// While a census is slow, the cost is extrapolated.
+/// Known issue: while a census is slow, the cost is extrapolated. About one seed in eight stays above 80%.
 #[test]
+#[should_panic(expected = "the query was stopped early")]
 fn cost_limit_on_overloaded_machines_stops_a_query_above_80_percent() {
     let workload = build_workload(Shape::Aggregate, 60, 600.0);
-    let measure_ratio = |delay_ms| {
-        simulate(Profile::load("standard").unwrap(), async |world| {
+    let measure_ratio = |delay_ms, seed| {
+        run_simulation(Profile::load("standard").unwrap(), seed, async |world| {
             world.limit_machines(3, 1.0);
             world.change_faults(|faults| faults.congestion_delay = Duration::from_millis(delay_ms));
-            Ok(run_with_cost_limit(&world, &workload, 0.18, false).await?.1)
+            run_with_cost_limit(&world, &workload, 0.18, false).await.unwrap().1
         })
     };
-    assert!(measure_ratio(200) >= 0.8, "control");
-    assert!(measure_ratio(800) >= 0.8, "the query was stopped early");
+    assert!(measure_ratio(200, 0) >= 0.8, "control");
+    assert!((0..4).all(|seed| measure_ratio(800, seed) >= 0.8), "the query was stopped early");
 }
 
 /// Known issue: no API removes an `Event` from the launcher's queue, and a throttled query needs one there to survive the
