@@ -207,9 +207,12 @@ fn create_unfinished_record(
 fn describe_open_stage(query: &Query, commits: &Commits) -> Option<String> {
     query.plan.list_stages().filter(|(_, stage)| !stage.is_decision()).find_map(|(stage_index, stage)| {
         let committed_count = commits.keys().filter(|task| task.stage_index == stage_index).count() as u32;
+        let committed_count = stage.estimate_committed_count(committed_count);
+        let qualifier = if stage.exceeds_any_wave() { "about " } else { "" };
         let (label, task_count) = (query.plan.graph.get_label(&stage.kind), stage.task_count);
-        (committed_count < task_count)
-            .then(|| format!("stage {stage_index} ({label}) had committed {committed_count} of {task_count} tasks"))
+        (committed_count < task_count).then(|| {
+            format!("stage {stage_index} ({label}) had committed {qualifier}{committed_count} of {task_count} tasks")
+        })
     })
 }
 

@@ -25,6 +25,9 @@ pub struct Policy {
     /// The most workers that stay for the stages that decisions schedule. With fewer, a wide stage gets new workers when
     /// its inputs are nearly committed. See `journal/adaptive-execution.md`.
     pub max_resident_count: u32,
+    /// Replaces the query's limit of running tasks, and leaves its plan as wide. This gains nothing. Tests set it to run
+    /// small tables in waves: see `journal/waves.md`.
+    pub max_running_task_count: Option<u32>,
 }
 
 impl Default for Policy {
@@ -37,6 +40,7 @@ impl Default for Policy {
             races_final_task: true,
             invokes_twins: true,
             max_resident_count: MAX_WORKER_COUNT,
+            max_running_task_count: None,
         }
     }
 }

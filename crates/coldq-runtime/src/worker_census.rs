@@ -105,7 +105,7 @@ pub async fn list_commits(query: &Query, prefixes: &[ObjectLocation]) -> Result<
 pub async fn list_query(query: &Query) -> Result<QueryListing, CloudError> {
     let plan = &query.plan;
     let (heartbeat_prefixes, commit_prefixes) =
-        (plan.list_heartbeat_prefixes().collect_vec(), plan.list_commit_prefixes().collect_vec());
+        (plan.list_heartbeat_prefixes().collect_vec(), plan.list_commit_prefixes());
     let (heartbeats, commits, ()) = futures::join!(
         try_join_all(heartbeat_prefixes.iter().map(|prefix| query.list_heartbeats_under(prefix))),
         list_commits(query, &commit_prefixes),

@@ -46,7 +46,8 @@ impl SupervisedQuery {
         let mut counts = self.commit_counts.lock();
         let stages = (0..).zip(plan.list_visible_stages()).map(|(stage_index, (label, stage))| {
             let count = counts.0.entry(stage_index).or_default();
-            *count = (listed_counts.get(&stage_index).copied().unwrap_or(0) as u32).max(*count);
+            let listed_count = listed_counts.get(&stage_index).copied().unwrap_or(0) as u32;
+            *count = stage.estimate_committed_count(listed_count).max(*count);
             StageProgress { label: label.to_owned(), task_count: stage.task_count, committed_count: *count }
         });
         Ok(QueryProgress {

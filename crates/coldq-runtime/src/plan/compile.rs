@@ -34,6 +34,7 @@ pub fn compile_plan(
 ) -> Result<CompiledPlan, RuntimeError> {
     graph.validate_stages().map_err(RuntimeError::InvalidGraph)?;
     let mut graph = graph.clone();
+    graph.max_running_task_count = policy.max_running_task_count.or(graph.max_running_task_count);
     let mut blobs = extract_blobs(&mut graph);
     let mut plan = Plan {
         query_id: record.query_id,
@@ -68,7 +69,9 @@ fn extract_blobs(graph: &mut StageGraph) -> Blobs {
         [Some(&mut stage.program)].into_iter().chain(relay_programs).chain(stage.task_parameters.iter_mut().map(Some))
     });
     let blobs = blobs.map(|blob| blob.map_or_else(Bytes::new, |blob| compressor.compress_blob(&std::mem::take(blob))));
-    Blobs((0..).zip(blobs).collect())
+    let blobs = Blobs((0..).zip(blobs).collect());
+    graph.stages.iter_mut().for_each(|stage| stage.task_parameters.truncate(1));
+    blobs
 }
 
 /// Also sets the fields that follow from the width of the query.
@@ -95,8 +98,8 @@ fn select_inline_blobs(plan: &mut Plan, blobs: &mut Blobs) -> Vec<Vec<Bytes>> {
     if total_bytes <= MAX_PAYLOAD_BYTES.min(MAX_CLIENT_PAYLOAD_BYTES / roots.len()) {
         return Vec::new();
     }
-    plan.blob_layout = BlobLayout::new(blobs);
-    let parts = plan.blob_layout.split_into_parts(blobs);
+    let parts;
+    (plan.blob_layout, parts) = BlobLayout::split_into_parts(blobs);
     let count_bytes = |root_index| plan.select_blobs(blobs, root_index, Role::Worker).0.values().map(Bytes::len).sum();
     let payload_sizes: Vec<usize> = roots.map(count_bytes).collect();
     if payload_sizes.iter().sum::<usize>() > MAX_CLIENT_PAYLOAD_BYTES

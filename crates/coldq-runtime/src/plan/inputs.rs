@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use coldq_protocol::cost::MAX_WORKER_COUNT;
 use coldq_protocol::schedule::{MAX_NARROW_TASK_COUNT, ScheduledInput, StageKind};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -33,9 +34,10 @@ impl StagePlan {
         }
     }
 
-    /// Returns true if the tasks find the producers of `input` in a published [`CommitList`].
-    pub fn reads_commit_list(&self, input: &ScheduledInput) -> bool {
-        self.task_count > MAX_NARROW_TASK_COUNT && input.get_read(0).producers.len() > self.get_max_probed_count()
+    /// Returns true if the stage has more tasks than any wave. No list then holds all its commits, and a census reads
+    /// only a sample of them.
+    pub fn exceeds_any_wave(&self) -> bool {
+        self.task_count > MAX_WORKER_COUNT
     }
 }
 
@@ -58,6 +60,13 @@ impl InputSource {
 }
 
 impl Plan {
+    /// Returns true if the tasks of `reader` find the producers of `input` in a published [`CommitList`].
+    pub fn reads_commit_list(&self, reader: &StagePlan, input: &ScheduledInput) -> bool {
+        reader.task_count > MAX_NARROW_TASK_COUNT
+            && input.get_read(0).producers.len() > reader.get_max_probed_count()
+            && !self.get_stage(input.stage_index).exceeds_any_wave()
+    }
+
     pub fn list_inputs(&self, consumer: TaskId) -> Vec<InputSource> {
         let inputs = (0..).zip(&self.get_stage(consumer.stage_index).inputs).map(|(input_index, input)| {
             let (stage_index, output_index) = (input.stage_index, input.output_index);
@@ -72,7 +81,7 @@ impl Plan {
     /// Returns the stages whose lists `phase` is the first to read, unless it has them complete.
     pub fn list_published_stages<'a>(&'a self, phase: &'a Phase) -> impl Iterator<Item = u32> + 'a {
         let reads = self.list_stages().flat_map(|(reader_index, reader)| {
-            let inputs = reader.inputs.iter().filter(|input| reader.reads_commit_list(input));
+            let inputs = reader.inputs.iter().filter(|input| self.reads_commit_list(reader, input));
             inputs.map(move |input| (reader_index, input.stage_index))
         });
         let reader_indices = phase.first_stage_index..phase.get_last_task().stage_index;

@@ -58,8 +58,22 @@ impl Plan {
         self.list_scratch_prefixes().map(|prefix| ObjectLocation::new(prefix.bucket, prefix.key + "heartbeat."))
     }
 
-    pub fn list_commit_prefixes(&self) -> impl Iterator<Item = ObjectLocation> {
-        self.list_scratch_prefixes().map(|prefix| ObjectLocation::new(prefix.bucket, prefix.key + "commit."))
+    /// Of a stage that exceeds any wave, these cover only the first shard.
+    pub fn list_commit_prefixes(&self) -> Vec<ObjectLocation> {
+        if !self.list_stages().any(|(_, stage)| stage.exceeds_any_wave()) {
+            return (0..self.bucket_count).map(|index| self.locate_scratch(index, format_args!("commit."))).collect();
+        }
+        let mut prefixes = Vec::new();
+        for (stage_index, stage) in self.list_stages().filter(|(_, stage)| !stage.is_decision()) {
+            if stage.exceeds_any_wave() {
+                prefixes.push(self.locate_shard(TaskId { stage_index, task_index: 0 }));
+                continue;
+            }
+            let offsets = 0..stage.task_count.div_ceil(stage.shard_size).min(self.bucket_count);
+            let locate_stage = |index| self.locate_scratch(index, format_args!("commit.{stage_index}."));
+            prefixes.extend(offsets.map(|offset| locate_stage(stage.first_bucket_index + offset)));
+        }
+        prefixes
     }
 
     pub fn locate_failure_claim(&self) -> ObjectLocation {

@@ -19,7 +19,7 @@ use coldq_protocol::schedule::StageKind;
 use coldq_protocol::{Deployment, QueryId, StageGraph, Usage};
 use serde::{Deserialize, Serialize};
 
-pub use blobs::{BlobLayout, Blobs, decode_blob, decompress_blob, encode_blob};
+pub use blobs::{BlobLayout, BlobPosition, Blobs, decode_blob, decode_index_entry, decompress_blob, encode_blob};
 pub use compile::{CompiledPlan, compile_plan};
 pub use inputs::{CommitList, InputSource};
 pub use keys::SECONDARY_GROUP;
@@ -57,7 +57,7 @@ pub struct Plan {
     pub peak_worker_count: u32,
     /// How many buckets of the scratch pool the query uses.
     pub bucket_count: u32,
-    /// Its programs and task parameters are empty. They are blobs.
+    /// Its programs are empty, and a stage with task parameters has one empty entry for all. They are blobs.
     pub graph: StageGraph,
     pub phases: PhaseLog,
     /// True if the client invokes every worker twice. Both invocations of an only worker run to the end. Otherwise the

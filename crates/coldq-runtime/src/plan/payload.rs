@@ -97,7 +97,9 @@ impl Plan {
     /// Returns the blobs of the program of a stage of the graph, and of one relay program for each of its outputs. Those
     /// of its task parameters follow them.
     fn list_program_blobs(&self, graph_index: u32) -> Range<u32> {
-        let count_blobs = |stage: &Stage| (1 + stage.outputs.len() + stage.task_parameters.len()) as u32;
+        let count_blobs = |stage: &Stage| {
+            1 + stage.outputs.len() as u32 + if stage.task_parameters.is_empty() { 0 } else { stage.task_count }
+        };
         let start = self.graph.stages[..graph_index as usize].iter().map(count_blobs).sum();
         start..start + 1 + self.graph.get_stage(graph_index).outputs.len() as u32
     }

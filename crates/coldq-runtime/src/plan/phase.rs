@@ -72,6 +72,13 @@ impl From<ScheduledStage> for StagePlan {
 }
 
 impl StagePlan {
+    /// Converts a count of the commits under [`Plan::list_commit_prefixes`] to one of the whole stage.
+    pub fn estimate_committed_count(&self, listed_count: u32) -> u32 {
+        let sample_size = if self.exceeds_any_wave() { self.shard_size } else { self.task_count.max(1) };
+        (u64::from(listed_count) * u64::from(self.task_count) / u64::from(sample_size)).min(self.task_count.into())
+            as u32
+    }
+
     pub fn get_estimated_duration(&self) -> Duration {
         Duration::from_secs_f64(self.estimated_task_seconds)
     }

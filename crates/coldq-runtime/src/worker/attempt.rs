@@ -1,6 +1,7 @@
 //! Runs a task: attempts it, repeats it after transient errors, and commits it.
 
 use std::future::pending;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use super::local_completion::LocalOutputs;
 use super::output::AttemptOutputs;
 use crate::commit_object::{SliceRecord, summarize_output};
 use crate::error::{classify_cloud_error, convert_to_failure};
-use crate::plan::{Plan, TaskId, decompress_blob};
+use crate::plan::{BlobPosition, Plan, TaskId, decode_index_entry, decompress_blob};
 use crate::report::Report;
 
 /// The delays between this many attempts add up to 13 s, which outlasts the failover of a store node.
@@ -272,11 +273,19 @@ impl Worker {
     }
 
     async fn fetch_blob(&self, blob_index: u32) -> Result<Bytes, TaskError> {
-        let (platform, plan) = (&self.query.platform, &self.query.plan);
-        let position = plan.blob_layout.list_positions().nth(blob_index as usize);
-        let (part_index, range) =
-            position.ok_or_else(|| TaskError::Deterministic(format!("the plan has no blob {blob_index}")))?;
-        let location = plan.locate_blob_part(part_index);
+        match self.query.plan.blob_layout.find_position(blob_index) {
+            None => Err(TaskError::Deterministic(format!("the plan has no blob {blob_index}"))),
+            Some(BlobPosition::Blob(part_index, range)) => self.read_blob_part(part_index, range).await,
+            Some(BlobPosition::IndexEntry(part_index, range)) => {
+                let range = decode_index_entry(&self.read_blob_part(part_index, range).await?)
+                    .ok_or_else(|| TaskError::Transient(format!("the index entry of blob {blob_index} is corrupt")))?;
+                self.read_blob_part(part_index, range).await
+            }
+        }
+    }
+
+    async fn read_blob_part(&self, part_index: u32, range: Range<u64>) -> Result<Bytes, TaskError> {
+        let (platform, location) = (&self.query.platform, self.query.plan.locate_blob_part(part_index));
         let started_at = Instant::now();
         while started_at.elapsed() < BLOB_TIMEOUT {
             if let Some(part) =

@@ -118,6 +118,7 @@ impl Worker {
     async fn commit_decision(&self, task: TaskId, mut phase: Phase) -> Result<(), TaskError> {
         let inputs = phase.stages.iter().filter(|stage| !stage.is_decision()).flat_map(|stage| &stage.inputs);
         let stage_indices = inputs.map(|input| input.stage_index).filter(|&index| index < task.stage_index);
+        let stage_indices = stage_indices.filter(|&index| !self.query.plan.get_stage(index).exceeds_any_wave());
         phase.commit_lists = stage_indices.unique().map(|index| self.create_commit_list(index)).collect();
         tracing::debug!(task_counts = ?phase.stages.iter().map(|stage| stage.task_count).collect_vec(), "proposing a phase");
         let location = self.query.plan.locate_commit(task);

@@ -3,19 +3,23 @@
 //! One LIST covers a shard of producers. The last few are polled with GETs, which are faster, cost a twelfth, and bring
 //! a small commit's data with them. The tasks of a wide stage read a [`super::commit_list`] instead of listing shards.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::CloudError;
 use coldq_protocol::TaskError;
+use coldq_protocol::cost::MAX_WORKER_COUNT;
 use coldq_protocol::schedule::MAX_PREFETCHED_BYTES;
 use futures::StreamExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -50,6 +54,8 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const BACKOFF_AGE: Duration = Duration::from_secs(8);
 /// Polls of one prefix in a second. It serves 5,500 reads.
 const MAX_PREFIX_POLL_RATE: u32 = 3000;
+/// See [`Worker::choose_poll_targets`]. A stage of 50 waves is listed whole three times before its last wave.
+const RELISTING_FACTOR: usize = 3;
 /// A poll is repeated while one is in flight, so that a request in the latency tail delays nothing.
 const MAX_CONCURRENT_POLL_COUNT: u32 = 2;
 
@@ -72,6 +78,10 @@ impl FoundCommit {
 #[derive(Default)]
 pub struct KnownCommits {
     commits: Mutex<BTreeMap<TaskId, FoundCommit>>,
+    /// The keys of `commits` in the order of their insertion, so that a watch looks only at new ones.
+    insertion_order: Mutex<Vec<TaskId>>,
+    /// The sum over the heads of `commits`. It changes only under their lock.
+    head_byte_count: AtomicUsize,
     notify: Notify,
     poll_times: Mutex<BTreeMap<PollTarget, Instant>>,
     /// By stage, the Unix time in ms of the latest commit list.
@@ -83,7 +93,10 @@ impl KnownCommits {
         let mut known_commits = self.commits.lock();
         let previous_count = known_commits.len();
         for (task, commit) in commits {
-            known_commits.entry(task).or_insert(commit);
+            if let Entry::Vacant(entry) = known_commits.entry(task) {
+                self.head_byte_count.fetch_add(entry.insert(commit).head.len(), Ordering::Relaxed);
+                self.insertion_order.lock().push(task);
+            }
         }
         if known_commits.len() > previous_count {
             self.notify.notify_waiters();
@@ -112,7 +125,8 @@ impl KnownCommits {
     fn take_commit(&self, task: TaskId) -> Option<FoundCommit> {
         let mut commits = self.commits.lock();
         let commit = commits.get(&task)?.clone();
-        if !commit.head.is_empty() && commits.values().map(|commit| commit.head.len()).sum::<usize>() > MAX_HEAD_BYTES {
+        if !commit.head.is_empty() && self.head_byte_count.load(Ordering::Relaxed) > MAX_HEAD_BYTES {
+            self.head_byte_count.fetch_sub(commit.head.len(), Ordering::Relaxed);
             commits.insert(task, FoundCommit { head: Bytes::new(), ..commit });
         }
         Some(commit)
@@ -120,14 +134,25 @@ impl KnownCommits {
 
     pub fn replace_head(&self, task: TaskId, head: Bytes) {
         let mut commits = self.commits.lock();
-        if commits.values().map(|commit| commit.head.len()).sum::<usize>() + head.len() <= MAX_HEAD_BYTES {
-            commits.entry(task).and_modify(|commit| commit.head = head);
+        let byte_count = self.head_byte_count.load(Ordering::Relaxed) + head.len();
+        if let Some(commit) = commits.get_mut(&task).filter(|_| byte_count <= MAX_HEAD_BYTES) {
+            self.head_byte_count.store(byte_count - commit.head.len(), Ordering::Relaxed);
+            commit.head = head;
         }
     }
 
     /// Makes the next attempt read the commits again, since a head may have been damaged in transit.
     pub fn discard_heads(&self) {
-        self.commits.lock().values_mut().for_each(|commit| commit.head = Bytes::new());
+        let mut commits = self.commits.lock();
+        commits.values_mut().for_each(|commit| commit.head = Bytes::new());
+        self.head_byte_count.store(0, Ordering::Relaxed);
+    }
+
+    /// Returns the ascending task indices of the stage's commits from `cursor` on, and advances it.
+    fn list_new_commits(&self, stage_index: u32, cursor: &mut usize) -> Vec<u32> {
+        let tasks = self.insertion_order.lock();
+        let new_tasks = tasks[std::mem::replace(cursor, tasks.len())..].iter();
+        new_tasks.filter(|task| task.stage_index == stage_index).map(|task| task.task_index).sorted().collect()
     }
 
     /// Sends no request.
@@ -166,6 +191,8 @@ pub struct GroupProgress {
     pub missing: BTreeSet<u32>,
     /// When each committed producer was found, in ascending order.
     pub found_times: Vec<Instant>,
+    /// See [`KnownCommits::list_new_commits`].
+    cursor: usize,
 }
 
 impl GroupProgress {
@@ -174,6 +201,7 @@ impl GroupProgress {
             started_at: Instant::now(),
             missing: source.producers.iter().copied().collect(),
             found_times: Vec::new(),
+            cursor: 0,
         }
     }
 
@@ -291,15 +319,15 @@ impl Worker {
         progress: &mut GroupProgress,
         sender: &UnboundedSender<(TaskId, FoundCommit)>,
     ) -> bool {
-        progress.missing.retain(|&task_index| {
+        for task_index in self.commits.list_new_commits(source.stage_index, &mut progress.cursor) {
             let producer = source.get_producer(task_index);
-            let Some(commit) = self.commits.take_commit(producer) else {
-                return true;
-            };
-            progress.found_times.push(Instant::now());
-            sender.unbounded_send((producer, commit)).ok();
-            false
-        });
+            if progress.missing.remove(&task_index)
+                && let Some(commit) = self.commits.take_commit(producer)
+            {
+                progress.found_times.push(Instant::now());
+                sender.unbounded_send((producer, commit)).ok();
+            }
+        }
         progress.missing.is_empty()
     }
 
@@ -315,7 +343,10 @@ impl Worker {
         }
         let consumer = self.query.plan.get_stage(source.consumer.stage_index);
         if progress.missing.len() > consumer.get_max_probed_count()
-            && consumer.inputs.get(source.input_index as usize).is_some_and(|input| consumer.reads_commit_list(input))
+            && consumer
+                .inputs
+                .get(source.input_index as usize)
+                .is_some_and(|input| self.query.plan.reads_commit_list(consumer, input))
         {
             if !self.is_commit_list_stale(source.stage_index, progress.started_at) {
                 targets.clear();
@@ -330,7 +361,16 @@ impl Worker {
         let missing: Vec<u32> = missing.iter().copied().collect();
         let max_probed_count = self.query.plan.get_stage(source.consumer.stage_index).get_max_probed_count();
         let mut targets = Vec::new();
-        for shard in missing.chunk_by(|left, right| left / shard_size == right / shard_size) {
+        let mut shards = missing.chunk_by(|left, right| left / shard_size == right / shard_size).collect_vec();
+        if missing.len() > MAX_WORKER_COUNT as usize {
+            // Waves fill all shards at the same rate. So one stands for the others, which are listed again when it
+            // shows that most of their missing tasks have committed. The random one ensures that each is in the end.
+            let sample_count = shards[0].len();
+            let drawn_index = shards[self.query.platform.draw_random_bits() as usize % shards.len()][0];
+            let is_sample = |shard: &[u32]| shard[0] == missing[0] || shard[0] == drawn_index;
+            shards.retain(|shard| is_sample(shard) || shard.len() >= sample_count * RELISTING_FACTOR);
+        }
+        for shard in shards {
             if shard.len() <= max_probed_count / 3 || missing.len() <= max_probed_count {
                 targets.extend(shard.iter().map(|&task_index| PollTarget::Commit(source.get_producer(task_index))));
             } else {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use coldq_protocol::cost::MAX_WORKER_COUNT;
 use tokio::time::Instant;
 
 use super::readiness::GroupProgress;
@@ -113,8 +114,13 @@ impl StealSchedule {
         is_stealable: impl Fn(u32) -> bool,
     ) -> Option<Candidate> {
         let is_due = |index: &u32| is_stealable(*index) && self.states.get(index).is_none_or(StealState::is_due);
-        let task_index =
-            progress.missing.iter().copied().filter(is_due).min_by_key(|&index| self.rank.get_rank(index))?;
+        let task_index = progress
+            .missing
+            .iter()
+            .copied()
+            .filter(is_due)
+            .take(MAX_WORKER_COUNT as usize)
+            .min_by_key(|&index| self.rank.get_rank(index))?;
         let step_count = self.rank.count_delay_steps(task_index);
         let overdue_time = compute_overdue_time(progress, typical_duration);
         let is_overdue = typical_duration <= MAX_SHORT_TASK_DURATION
