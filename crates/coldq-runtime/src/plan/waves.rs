@@ -69,6 +69,10 @@ impl Phase {
         self.waves.is_planned || self.waves.throttled.is_cancelled()
     }
 
+    pub fn may_change_to_waves(&self) -> bool {
+        !self.has_waves() && self.workers.clone().next_back().is_some_and(|index| self.is_optional_worker(index))
+    }
+
     /// Returns `None` for a worker that is not needed if the phase has waves.
     pub fn find_parent_slot(&self, worker_index: u32) -> Option<u32> {
         self.find_slot(worker_index).filter(|&slot| slot < self.waves.parent_count)

@@ -54,7 +54,7 @@ use crate::{Platform, RuntimeError};
 
 /// How often a worker without further tasks looks whether it waits only for children that the launcher refuses.
 const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// A replacement with at most this many tasks starts the first one while it looks for its commit.
+/// A replacement with at most this many tasks in its first phase starts one while it looks for its commit.
 const MAX_UNPROBED_TASK_COUNT: usize = 3;
 /// A worker fails after the store has not answered for this long. It could not see an outcome, and has probably been
 /// replaced.
@@ -174,15 +174,28 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
         futures::join!(supervise_workers(worker, &worker.children), supervise_later_children.boxed());
         children_done.cancel();
     };
+    let ((queue_sender, queue_receiver), late_queue_lock) = (unbounded(), tokio::sync::RwLock::new(()));
     let run_phases = async {
         while let Some(phase) = phase_receiver.next().await {
-            tokio::select! {
+            let has_run_queue = tokio::select! {
                 biased;
-                () = run_phase(worker, phase) => {}
-                () = worker.watch_throttling(phase).then(|()| pending()) => {}
+                has_run_queue = run_phase(worker, phase) => has_run_queue,
+                never = worker.watch_throttling(phase).then(|()| pending()) => never,
+            };
+            if let Some(slot) = phase.find_parent_slot(worker.index).filter(|_| !has_run_queue) {
+                queue_sender.unbounded_send((phase, slot)).ok();
             }
         }
     };
+    // Nobody steals the tasks of a parent that runs, so it answers for them even if it learns of the waves late.
+    let run_late_queues = queue_receiver.for_each_concurrent(None, async |(phase, slot): (&Phase, u32)| {
+        worker.watch_throttling(phase).await;
+        if phase.has_waves() {
+            let _running = late_queue_lock.read().await;
+            worker.run_waves(phase, slot, ready(()).boxed()).await;
+        }
+    });
+    let run_late_queues = run_late_queues.boxed();
     if let Some(roots) = &worker.roots {
         let plan = &worker.query.plan;
         let run_coordinator = async {
@@ -193,6 +206,7 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
         let (.., never) = futures::join!(
             supervise_children,
             supervise_roots,
+            run_late_queues,
             worker.publish_commit_lists(),
             worker.complete_query_locally(),
             run_coordinator
@@ -211,7 +225,10 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
     tokio::select! {
         biased;
         () = supervise_children.then(|()| pending()) => {}
-        _ = run_phases.then(|()| children_done.run_until_cancelled(wait_until_refused)) => {}
+        () = run_late_queues.then(|()| pending()) => {}
+        _ = run_phases
+            .then(|()| children_done.run_until_cancelled(wait_until_refused))
+            .then(|_| late_queue_lock.write()) => {}
     }
     WorkerEnd::WorkDone
 }
@@ -243,7 +260,8 @@ async fn supervise_workers(worker: &Worker, supervisor: &Supervisor) {
     }
 }
 
-async fn run_phase(worker: &Arc<Worker>, phase: &Phase) {
+/// Returns false if the worker has ended its tasks before it knew of any waves.
+async fn run_phase(worker: &Arc<Worker>, phase: &Phase) -> bool {
     let (last_task, mut planned_tasks) = (phase.get_last_task(), run_planned_tasks(worker, phase).boxed().fuse());
     let back_up_decision = async || {
         if worker.is_resident(phase) && !worker.is_coordinator() {
@@ -253,17 +271,22 @@ async fn run_phase(worker: &Arc<Worker>, phase: &Phase) {
     if !phase.has_waves() {
         let run_one_wave = async {
             (&mut planned_tasks).await;
+            // Consumers would run the queue of a parent that has exited, one task at a time.
+            if !worker.is_coordinator() && !phase.is_optional_worker(worker.index) {
+                worker.read_throttling_signal(phase).await;
+            }
             back_up_decision().await;
         };
         phase.waves.throttled.run_until_cancelled(run_one_wave).await;
     }
     let planned_tasks = if planned_tasks.is_terminated() { ready(()).boxed() } else { planned_tasks.boxed() };
     match phase.find_parent_slot(worker.index) {
-        _ if !phase.has_waves() => return,
+        _ if !phase.has_waves() => return false,
         None => planned_tasks.await,
         Some(slot) => {
             if !worker.run_waves(phase, slot, planned_tasks).await {
-                return worker.mark_superseded();
+                worker.mark_superseded();
+                return true;
             }
         }
     }
@@ -271,6 +294,7 @@ async fn run_phase(worker: &Arc<Worker>, phase: &Phase) {
         worker.run_task(last_task, TaskMode::Own).await;
     }
     back_up_decision().await;
+    true
 }
 
 /// Runs the worker's tasks until the phase has waves. Each starts when the previous one sends its commit, which hides
@@ -286,7 +310,8 @@ async fn run_planned_tasks(worker: &Arc<Worker>, phase: &Phase) {
     };
     // A replacement that started each committed task in turn would wait for as many GETs, and look slow meanwhile.
     let earlier_tasks = Vec::from_iter(phase.list_tasks(worker.index).filter(|&task| task != phase.get_last_task()));
-    if worker.generation > 0 && earlier_tasks.len() > MAX_UNPROBED_TASK_COUNT {
+    let is_first_phase = phase.workers.contains(&worker.index);
+    if worker.generation > 0 && (!is_first_phase || earlier_tasks.len() > MAX_UNPROBED_TASK_COUNT) {
         join_all(earlier_tasks.into_iter().map(|task| worker.probe_committer(task))).await;
     }
     let mut running_tasks = FuturesUnordered::new();

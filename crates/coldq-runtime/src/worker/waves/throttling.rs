@@ -23,21 +23,28 @@ impl Worker {
     /// Polls until `phase` has waves. A worker that computes need not know, unless it is a parent and its peers may be
     /// about to free their slots.
     pub async fn watch_throttling(&self, phase: &Phase) {
-        let (platform, location) = (&self.query.platform, self.query.plan.locate_throttling_signal(phase));
         let is_optional = phase.is_optional_worker(self.index);
-        let may_be_throttled = phase.workers.clone().next_back().is_some_and(|index| phase.is_optional_worker(index));
-        while may_be_throttled && !phase.has_waves() {
-            sleep(MIN_POLL_INTERVAL).await;
-            let is_early = platform.get_time_since(phase.scheduled_unix_ms) < START_TIMEOUT;
-            if (is_optional || is_early) && self.execution_time.is_running() && !self.wait_time.is_running() {
-                continue;
+        let get_age = || self.query.platform.get_time_since(phase.scheduled_unix_ms);
+        let poll_signal = async {
+            while phase.may_change_to_waves() {
+                sleep(MIN_POLL_INTERVAL).await;
+                let is_computing = self.execution_time.is_running() && !self.wait_time.is_running();
+                if !(is_computing && (is_optional || get_age() < START_TIMEOUT)) {
+                    self.read_throttling_signal(phase).await;
+                    sleep(if is_optional { get_age() } else { get_age() / 2 }).await;
+                }
             }
-            if let Ok(Some(signal)) = platform.find_object(&location, None).await {
-                self.query.is_launch_throttled.store(true, Ordering::Relaxed);
-                return phase.waves.record_refusal(signal.body[..].try_into().map_or(u32::MAX, u32::from_le_bytes));
-            }
-            let age = platform.get_time_since(phase.scheduled_unix_ms);
-            sleep(if is_optional { age } else { age / 2 }).await;
+        };
+        phase.waves.throttled.run_until_cancelled(poll_signal).await;
+    }
+
+    pub async fn read_throttling_signal(&self, phase: &Phase) {
+        let location = self.query.plan.locate_throttling_signal(phase);
+        if phase.may_change_to_waves()
+            && let Ok(Some(signal)) = self.query.platform.find_object(&location, None).await
+        {
+            self.query.is_launch_throttled.store(true, Ordering::Relaxed);
+            phase.waves.record_refusal(signal.body[..].try_into().map_or(u32::MAX, u32::from_le_bytes));
         }
     }
 
