@@ -24,6 +24,8 @@ CASES_PER_DATASET = 50
 DIVIDED_CASE_INTERVAL = 4
 # Cases from this number on have the shapes of rewrites.py.
 FIRST_REWRITE_CASE = 10**9
+# In one of this many cases, at most three tasks run at once. A fourth of those are divided too.
+WAVE_CASE_INTERVAL = 5
 MAX_RESULT_ROW_COUNT = 200_000
 # `None` stands for default options. Only an exchange of more than 16 tasks is sized at run time.
 WORKER_COUNT_WEIGHTS = {None: 22, 1: 4, 2: 20, 3: 22, 4: 13, 5: 7, 8: 5, 13: 1, 18: 5, 27: 1}
@@ -177,6 +179,8 @@ class RandomDataset:
 
     def check_case(self, case: Case, expected: pa.Table) -> Outcome:
         cloud = self.cloud.with_policy(forces_division=case.number % DIVIDED_CASE_INTERVAL == 1)
+        if case.number % WAVE_CASE_INTERVAL == 2:
+            cloud = cloud.with_policy(max_running_task_count=1 + case.number % 3)
         try:
             actual = cloud.run_query(case.sql, *case.options, "--time-zone", case.time_zone).table
         except CommandError as error:

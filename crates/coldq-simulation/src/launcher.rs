@@ -12,8 +12,10 @@ use coldq_profile::TokenBucket;
 use coldq_protocol::Usage;
 use coldq_runtime::run_invocation;
 use serde::Deserialize;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::machine::Outage;
 use crate::process::Process;
 use crate::{InjectedBug, WorkerRecord, World};
 
@@ -66,6 +68,8 @@ impl FunctionInvoker for Process {
                 format!("413: the payload has {} bytes", payload.len()),
             ));
         }
+        let max_payload_bytes = world.lock_state().counters.max_payload_bytes.max(payload.len());
+        world.lock_state().counters.max_payload_bytes = max_payload_bytes;
         let rate_delay = self.reserve_invocation();
         self.transfer_bytes(payload.len(), true).await;
         sleep(rate_delay + Duration::from_secs_f64(profile.invoke_latency_ms / 1e3)).await;
@@ -221,8 +225,9 @@ impl Call {
         let time_limit = Duration::from_secs_f64(profile.worker.timeout_seconds);
         let invocation = async {
             process.charge_process_start().await;
-            run_invocation(&self.payload, time_limit, platform, executor).await
+            run_invocation(&self.payload, time_limit, platform, executor).await.map_err(|error| error.to_string())
         };
+        let invocation = run_with_outages(invocation, process.outages.clone());
         let mut is_paused = false;
         let run_with_pause = async {
             let mut invocation = pin!(invocation);
@@ -246,7 +251,7 @@ impl Call {
                 world.lock_state().counters.crash_count += 1;
                 Err("the worker was killed".to_owned())
             }
-            response = run_with_pause => response.map_err(|error| error.to_string()),
+            response = run_with_pause => response,
         };
         span.in_scope(|| tracing::debug!(error = response.as_ref().err(), "exited"));
         let mut state = world.lock_state();
@@ -281,6 +286,26 @@ impl Call {
             is_duplicate: self.is_duplicate,
         });
         response
+    }
+}
+
+async fn run_with_outages(
+    invocation: impl Future<Output = Result<Bytes, String>>,
+    outages: Option<watch::Receiver<Outage>>,
+) -> Result<Bytes, String> {
+    let mut invocation = Box::pin(invocation);
+    let Some(mut outages) = outages else { return invocation.await };
+    loop {
+        tokio::select! {
+            biased;
+            response = &mut invocation => return response,
+            Ok(()) = outages.changed() => {}
+        }
+        let Outage { duration, is_permanent } = *outages.borrow();
+        sleep(duration).await;
+        if is_permanent {
+            return Err("the worker's machine was lost".to_owned());
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 
 /// The share of the cores that the store's probes used at saturation. Workers get the rest.
@@ -49,6 +49,13 @@ struct NetworkQueue {
     total_duration: Duration,
 }
 
+/// The machine's workers do nothing for `duration`. Then they continue, or their callers learn that they are lost.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Outage {
+    pub duration: Duration,
+    pub is_permanent: bool,
+}
+
 #[derive(Debug)]
 pub struct Machine {
     core_count: usize,
@@ -58,6 +65,7 @@ pub struct Machine {
     /// Each task that waits for a core holds a reference.
     run_queue: Arc<()>,
     network: Mutex<NetworkQueue>,
+    pub outages: watch::Sender<Outage>,
 }
 
 impl Machine {
@@ -65,7 +73,8 @@ impl Machine {
         let now = Instant::now();
         let network = NetworkQueue { empty_at: now, small_requests_end_at: now, total_duration: Duration::ZERO };
         let cores = Semaphore::new(core_count);
-        Self { core_count, cores, slow_factor, run_queue: Arc::default(), network: Mutex::new(network) }
+        let (run_queue, outages) = Default::default();
+        Self { core_count, cores, slow_factor, run_queue, network: Mutex::new(network), outages }
     }
 
     pub async fn acquire_core(&self) -> SemaphorePermit<'_> {

@@ -11,11 +11,13 @@ use coldq_runtime::Platform;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::World;
 use crate::bugs::BugInjector;
 use crate::executor::ToyExecutor;
+use crate::machine::Outage;
 use crate::machine::Transfer;
 use crate::processor::{Processor, Thread};
 use crate::scaled::{CommitPadder, ScaledExecutor, scale_summary};
@@ -40,6 +42,8 @@ pub struct Process {
     pub store_clock: Arc<StoreClock>,
     slow_factor: f64,
     pub processor: Arc<Processor>,
+    /// Those of its machine.
+    pub outages: Option<watch::Receiver<Outage>>,
     resources: Arc<Resources>,
 }
 
@@ -91,6 +95,7 @@ impl Process {
             .filter(|_| !is_client)
             .cloned();
         let resources = Resources { links, invocations };
+        let outages = machine.as_ref().map(|machine| machine.outages.subscribe());
         let processor = Arc::new(Processor::new(world.clone(), machine, slow_factor));
         let clock_skew_ms = world.lock_state().faults.worker_clock_skew_ms;
         Self {
@@ -104,6 +109,7 @@ impl Process {
             store_clock: Arc::default(),
             slow_factor,
             processor,
+            outages,
             resources: Arc::new(resources),
         }
     }

@@ -95,6 +95,7 @@ pub struct Counters {
     /// By operation and kind of object, such as `GET commit`. Throttled requests count too.
     pub request_counts: BTreeMap<String, u64>,
     pub client_invocation_count: u64,
+    pub max_payload_bytes: usize,
     pub replacement_count: u64,
     pub helper_count: u64,
     /// Invocations that ran one task for a parent.

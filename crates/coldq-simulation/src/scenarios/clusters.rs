@@ -1,11 +1,15 @@
 //! The test machines, with the costs that were measured on them.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use tokio::time::sleep;
 
 use crate::World;
-use crate::machine::{Machine, NetworkCosts};
+use crate::machine::{Machine, NetworkCosts, Outage};
 
 #[derive(Debug, Clone, Copy)]
 pub struct Cluster {
@@ -14,6 +18,8 @@ pub struct Cluster {
     /// The slowest machine takes this many times as long as the fastest. The median one has the nominal speed.
     pub speed_ratio: f64,
     pub network_costs: NetworkCosts,
+    /// At this interval, a random machine is destroyed or paused.
+    pub failure_interval: Option<Duration>,
 }
 
 impl Cluster {
@@ -22,6 +28,7 @@ impl Cluster {
         machine_count: 240,
         cores_per_machine: 2,
         speed_ratio: 1.5,
+        failure_interval: None,
         network_costs: NetworkCosts {
             seconds_per_read_byte: 15e-9,
             seconds_per_written_byte: 30e-9,
@@ -36,6 +43,7 @@ impl Cluster {
         machine_count: 984,
         cores_per_machine: 1,
         speed_ratio: 1.5,
+        failure_interval: None,
         network_costs: NetworkCosts {
             seconds_per_read_byte: 30e-9,
             seconds_per_written_byte: 30e-9,
@@ -44,11 +52,13 @@ impl Cluster {
             worker_seconds_per_request: 0.3e-3,
         },
     };
+    pub const FAILING_984: Self = Self { failure_interval: Some(Duration::from_secs(4)), ..Self::ONE_CORE_984 };
     /// A local cloud, whose index nodes use the same cores.
     pub const SIX_CORES: Self = Self {
         machine_count: 1,
         cores_per_machine: 6,
         speed_ratio: 1.0,
+        failure_interval: None,
         network_costs: NetworkCosts {
             seconds_per_read_byte: 2e-9,
             seconds_per_written_byte: 4e-9,
@@ -62,6 +72,7 @@ impl Cluster {
         machine_count: 6,
         cores_per_machine: 1,
         speed_ratio: 2.0,
+        failure_interval: None,
         network_costs: NetworkCosts {
             seconds_per_read: 0.9e-3,
             worker_seconds_per_request: 0.0,
@@ -79,5 +90,18 @@ impl Cluster {
         state.faults.machines = (0..self.machine_count).map(create_machine).collect();
         state.faults.machines.shuffle(&mut state.rng);
         state.network_costs = Some(self.network_costs);
+    }
+
+    /// A machine that has failed gets no further worker, and an idle one replaces it.
+    pub async fn inject_failures(&self, world: &World) -> Infallible {
+        let Some(interval) = self.failure_interval else { return pending().await };
+        loop {
+            sleep(interval).await;
+            let outage = Outage { duration: world.draw_duration(5.0, 30.0), is_permanent: world.draw_bool(0.5) };
+            let index = world.draw_seed() as usize % self.machine_count;
+            let machine = &mut world.lock_state().faults.machines[index];
+            machine.outages.send_replace(outage);
+            *machine = Arc::new(Machine::new(self.cores_per_machine, machine.slow_factor));
+        }
     }
 }

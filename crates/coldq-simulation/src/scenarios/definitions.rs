@@ -22,6 +22,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         profile_name: "fault-free",
         ..create(name, measured_seconds, Cluster::SIX_CORES, query)
     };
+    let in_waves = |name, query| Scenario { timeout_seconds: 1800, ..create(name, "", Cluster::FAILING_984, query) };
     let beside_analysts = |name, measured_seconds, heavy_analyst_count| Scenario {
         timeout_seconds: 60,
         traffic: Some(create_traffic(heavy_analyst_count)),
@@ -47,7 +48,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create("scan-984", "28.6", Cluster::ONE_CORE_984, model_aggregate(2000, 478.0 * GB, 3915.0, Division::Resumes)),
         create("asof-984", "38.0", Cluster::ONE_CORE_984, model_aggregate(1803, 268.0 * GB, 5253.0, Division::Repeats)),
         create("shuffle-984", "over 60", Cluster::ONE_CORE_984, model_large_shuffle()),
-        create("waves-984", "", Cluster::ONE_CORE_984, model_aggregate(8000, 2e3 * GB, 16e3, Division::Resumes)),
+        in_waves("waves-scan-8k", model_aggregate(8000, 2e3 * GB, 16e3, Division::Resumes)),
+        in_waves("waves-scan-20k", model_aggregate(20_000, 2e3 * GB, 16e3, Division::Resumes)),
+        in_waves("waves-scan-100k", model_aggregate(100_000, 10e3 * GB, 80e3, Division::Resumes)),
+        in_waves("waves-shuffle-20k", model_shuffle_in_waves(20_000)),
         Scenario { profile_name: "aws-default", ..on_240("quota-1000", "", model_large_join()) },
         create(
             "asof-48",
@@ -160,6 +164,16 @@ fn model_large_shuffle() -> QueryModel {
     QueryModel::new([
         StageModel::new_scan(2000, 46.0 * GB, 2450.0).with_output(11.6e9, 82.0 * GB),
         StageModel { cpu_estimate_factor: 0.44, ..distinct },
+    ])
+}
+
+/// The rows of [`model_large_shuffle`], with 5.8 million in each task.
+fn model_shuffle_in_waves(task_count: u32) -> QueryModel {
+    let factor = f64::from(task_count) / 2000.0;
+    QueryModel::new([
+        StageModel::new_scan(task_count, factor * 46.0 * GB, factor * 2450.0)
+            .with_output(factor * 11.6e9, factor * 82.0 * GB),
+        StageModel::new_consumer("distinct", &[0], task_count * 7 / 10, factor * 4700.0),
     ])
 }
 

@@ -69,12 +69,17 @@ impl Scenario {
         }
         run_simulation(profile, seed, async |world| {
             self.cluster.install_machines(&world);
-            let (queries, heavy_queries) = match &self.traffic {
-                None => (
-                    vec![Self::run_query(&world, &self.query.build_workload(), policy, self.timeout_seconds).await?],
-                    Vec::new(),
-                ),
-                Some(traffic) => self.run_traffic(&world, traffic, policy).await?,
+            let run_queries = async {
+                if let Some(traffic) = &self.traffic {
+                    return self.run_traffic(&world, traffic, policy).await;
+                }
+                let run = Self::run_query(&world, &self.query.build_workload(), policy, self.timeout_seconds).await?;
+                Ok((vec![run], Vec::new()))
+            };
+            let (queries, heavy_queries) = tokio::select! {
+                biased;
+                runs = run_queries => runs?,
+                never = self.cluster.inject_failures(&world) => match never {},
             };
             let duration_seconds = world.started_at.elapsed().as_secs_f64();
             world.wait_until_idle().await;

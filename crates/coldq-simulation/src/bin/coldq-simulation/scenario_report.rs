@@ -115,6 +115,7 @@ fn summarize_runs(scenario: &Scenario, runs: &[ScenarioRun]) -> [String; COLUMNS
 
 fn print_details(seed: u64, run: &ScenarioRun) {
     println!("seed {seed}: {:.2} s, {:.0} CPU s in workers", run.duration_seconds, run.counters.usage.cpu_seconds);
+    println!("  largest payload: {} bytes", run.counters.max_payload_bytes);
     if let [query] = &run.queries[..] {
         for (stage_index, ends) in &query.stages {
             let percentiles = compute_percentiles(ends.iter().copied(), [0, 50, 90, 100]);
