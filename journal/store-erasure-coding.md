@@ -75,7 +75,7 @@ That is extrapolated.
 
 ## Left
 
-- Nothing moves blocks back to a node that has recovered, or re-encodes blocks that were written with fewer data shards.
+- Nothing moves blocks back to a node that has recovered. Those with fewer data shards are now [recoded](store-recoding.md).
 - Repair runs four files at a time per lost node. It could scale with the group's idle capacity.
 - Until a lost node is repaired, the others in its group serve 35% more reads (computed), which can set the pace of a scan.
 - A read of a whole block with a lost shard fetches the other shards twice.

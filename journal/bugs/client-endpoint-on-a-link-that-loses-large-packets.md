@@ -16,6 +16,10 @@ delays the padded probe beyond its timeout: 10 of 14 failed. So only the small p
 
 **Pooled connections.** A third independent model tester showed that each pooled connection to such a host cost a request timeout. One query of an open Python session
 took 17 and 21 s. The forwarder now closes a connection whose last bytes were a response at least 2 s ago, if the padded probe fails, no connection has
-received a full packet from that node for 2 s, and another node is ready. A slow download keeps receiving full packets. A request that is already in flight still costs
-its timeout: an upload that drains from the socket's buffer, or a running worker, looks the same.
+received a full packet from that node for 2 s, and another node is ready. A slow download keeps receiving full packets.
 The test is `test_open_session_avoids_a_link_that_starts_to_lose_large_packets` in `tests/stand_ins/test_joined_clusters.py`.
+
+**Requests in flight** still cost their timeout, because an upload that drains from the socket's buffer, or a running worker, looked the same to the forwarder. The kernel can tell
+them apart: a slow upload keeps receiving acknowledgements. Under the same three conditions, the forwarder now closes a connection to another machine that has received no segment for 2 s.
+A Lambda connection must also have unacknowledged bytes, so that a running worker keeps its caller. An invocation whose large *response* is lost still waits for its timeout.
+The test is `faulty_link_loses_a_silent_request_but_no_slow_upload_or_running_invocation`.

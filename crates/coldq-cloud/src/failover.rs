@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use coldq_profile::{
     AccessKey, NodeState, accept_connection, bind_listener, configure_transport, probe_node, probe_node_with_padding,
 };
+use nix::libc;
 use tokio::io::copy_bidirectional_with_sizes;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
@@ -46,6 +48,7 @@ pub(crate) struct FailoverProxy {
     local_backend_count: usize,
     loader_connection_count: AtomicUsize,
     /// How long open connections stay with a node that serves no requests. New connections avoid it at once.
+    /// It is zero if a request is cheap to repeat.
     close_delay: Duration,
     all_nodes_unreachable: Notify,
 }
@@ -129,6 +132,7 @@ impl FailoverProxy {
                 continue;
             };
             configure_transport(&server)?;
+            let (server_socket, is_remote) = (server.as_raw_fd(), index >= self.local_backend_count);
             // `None` while the client waits for a response.
             let response_time = Mutex::new(None);
             let mut client = InspectReader::new(client, |_| *response_time.lock().unwrap() = None);
@@ -144,24 +148,43 @@ impl FailoverProxy {
                 }
                 () = self.wait_for_failure(backend) => Err(io::Error::other("the node stopped answering")),
                 () = self.wait_until_idle_on_faulty_link(backend, &response_time) => Ok(()),
+                () = self.wait_until_stalled_on_faulty_link(backend, server_socket), if is_remote => {
+                    Err(io::Error::other("the link to the node loses large packets"))
+                }
             };
         }
         self.all_nodes_unreachable.notify_waiters();
         Err(io::Error::other("no node accepts connections"))
     }
 
-    /// Returns when the link to `backend` loses large packets, another node is ready, and the connection waits for no
-    /// response. Its client would otherwise reuse it, and wait for a request timeout.
+    /// Returns when the link is faulty and the connection waits for no response. Its client would otherwise reuse it,
+    /// and wait for a request timeout.
     async fn wait_until_idle_on_faulty_link(&self, backend: &Backend, response_time: &Mutex<Option<Instant>>) {
+        let is_idle = || response_time.lock().unwrap().is_some_and(|time| time.elapsed() > IDLE_THRESHOLD);
+        self.wait_for_faulty_link(backend, is_idle).await;
+    }
+
+    /// Returns when the link is faulty and `socket` has received nothing for `IDLE_THRESHOLD`. A slow upload keeps
+    /// receiving acknowledgements. A request that is costly to repeat must also be undelivered.
+    async fn wait_until_stalled_on_faulty_link(&self, backend: &Backend, socket: RawFd) {
+        let is_stalled = |info: libc::tcp_info| {
+            Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()) > IDLE_THRESHOLD
+                && (self.close_delay.is_zero() || info.tcpi_unacked > 0)
+        };
+        self.wait_for_faulty_link(backend, || get_tcp_info(socket).is_ok_and(is_stalled)).await;
+    }
+
+    /// Returns when the link to `backend` loses large packets, another node is ready, and `can_close` holds.
+    async fn wait_for_faulty_link(&self, backend: &Backend, can_close: impl Fn() -> bool) {
         let mut state = backend.state.subscribe();
-        let is_idle_on_faulty_link = || {
+        let can_close_on_faulty_link = || {
             backend.has_missed_padded_probe.load(Ordering::Relaxed)
                 && backend.large_read_time.lock().unwrap().elapsed() > IDLE_THRESHOLD
-                && response_time.lock().unwrap().is_some_and(|time| time.elapsed() > IDLE_THRESHOLD)
+                && can_close()
         };
         loop {
             let _ = state.wait_for(|&state| state == NodeState::Impaired).await;
-            if self.confirm_any_state(|state| state == NodeState::Ready && is_idle_on_faulty_link()).await {
+            if self.confirm_any_state(|state| state == NodeState::Ready && can_close_on_faulty_link()).await {
                 return;
             }
             sleep(PROBE_INTERVAL).await;
@@ -195,6 +218,16 @@ impl FailoverProxy {
             }
             sleep(PROBE_INTERVAL).await;
         }
+    }
+}
+
+fn get_tcp_info(socket: RawFd) -> io::Result<libc::tcp_info> {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure consists of integers, and the pointer and `size` describe it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let result = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut size);
+        Ok(nix::errno::Errno::result(result).map(|_| info)?)
     }
 }
 
@@ -270,6 +303,40 @@ mod tests {
             biased;
             () = proxy.wait_until_idle_on_faulty_link(backend, &response_times[0]) => panic!("a request is interrupted"),
             () = proxy.wait_until_idle_on_faulty_link(backend, &response_times[1]) => Ok(()),
+        }
+    }
+
+    #[tokio::test]
+    async fn faulty_link_loses_a_silent_request_but_no_slow_upload_or_running_invocation() -> io::Result<()> {
+        let addresses = vec![start_node("faulty", 1400).await?, start_node("intact", usize::MAX).await?];
+        let [s3_proxy, lambda_proxy] =
+            [0, 5].map(|seconds| FailoverProxy::new(addresses.clone(), 0, Duration::from_secs(seconds)));
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let connect = async || TcpStream::connect(listener.local_addr()?).await;
+        let (mut upload, invocation) = (connect().await?, connect().await?);
+        let upload_socket = upload.as_raw_fd();
+        let wait_until_stalled = async |proxy: &FailoverProxy, socket| {
+            proxy.backends[0].update_state().await;
+            proxy.wait_until_stalled_on_faulty_link(&proxy.backends[0], socket).await;
+        };
+        let send_slowly = async {
+            while upload.write_all(&[0; 100]).await.is_ok() {
+                sleep(PROBE_INTERVAL / 4).await;
+            }
+        };
+        let send_silent_request = async {
+            sleep(2 * PROBE_INTERVAL).await;
+            let request = connect().await?;
+            wait_until_stalled(&s3_proxy, request.as_raw_fd()).await;
+            Ok(())
+        };
+
+        tokio::select! {
+            biased;
+            () = send_slowly => panic!("the upload has failed"),
+            () = wait_until_stalled(&s3_proxy, upload_socket) => panic!("the upload is interrupted"),
+            () = wait_until_stalled(&lambda_proxy, invocation.as_raw_fd()) => panic!("the invocation is interrupted"),
+            result = send_silent_request => result,
         }
     }
 

@@ -1,0 +1,25 @@
+# Store tests that failed under load
+
+**Found by** four failures in runs of the whole suite on an overloaded machine, and a fifth while fixing them.
+
+Three were `507 InsufficientStorage` within the same seconds: the machine's disk was full. The other two were races in the store. Neither lost data.
+
+## A PUT failed although enough nodes were up
+
+**Symptom.** `write_narrow_object` got 503 five times in 25 ms, with four of twelve nodes running.
+
+**Cause.** The status already named all eight dead nodes, but the gateway's copy of that list was up to 0.5 s old, and it does not ping every node. It planned five files. The fifth found no
+node, and the write was repeated with fewer shards only if the *routes* showed too few healthy nodes. A refused connection changes a route only after a probe.
+
+**Fix.** The placement of a block also avoids the nodes whose connection has failed during its own writes.
+
+**Test.** `upload_succeeds_if_three_of_twelve_nodes_die_before_its_block_is_placed`.
+
+## A replica that was being discarded counted as a voter
+
+**Symptom.** In `random_backups_forks_and_restores_keep_exactly_the_confirmed_writes`, a group ended with two empty replicas and waited for the operator.
+
+**Cause.** A replica from another history logs that, and then answers status requests until its files have been replaced, which takes a few syncs. It still reported its old membership. So the
+status showed no unready node, and the test injected the next fault 0.5 s after the discard. An operator who restarts nodes one by one could do the same.
+
+**Fix.** A replica that has reported damage is not voting.
