@@ -46,18 +46,33 @@ pub async fn create_with_retries(
     location: &ObjectLocation,
     chunks: &[Bytes],
     range: Option<Range<u64>>,
-    mut should_retry: impl FnMut(&CreationFailure) -> bool,
+    should_retry: impl FnMut(&CreationFailure) -> bool,
 ) -> Result<Creation, CreationFailure> {
+    let send_put = || store.put_object(location, chunks.to_vec(), PutMode::Create);
+    let send_get = || store.get_object(location, GetOptions { range: range.clone(), ..GetOptions::default() });
+    create_with_requests(send_put, send_get, should_retry).await
+}
+
+/// Is [`create_with_retries`] for a caller that limits or observes the conditional PUT and the GET of the key.
+pub async fn create_with_requests<Put, Get>(
+    send_put: impl Fn() -> Put,
+    send_get: impl Fn() -> Get,
+    mut should_retry: impl FnMut(&CreationFailure) -> bool,
+) -> Result<Creation, CreationFailure>
+where
+    Put: Future<Output = Result<String, CloudError>>,
+    Get: Future<Output = Result<GetOutput, CloudError>>,
+{
     let mut may_be_stored = false;
     loop {
-        let mut error = match store.put_object(location, chunks.to_vec(), PutMode::Create).await {
+        let mut error = match send_put().await {
             Ok(etag) => return Ok(Creation::Confirmed { etag }),
             Err(error) => error,
         };
         let is_rejected = error.kind == CloudErrorKind::Rejected;
         may_be_stored |= !is_rejected && !error.is_without_effect();
         if may_be_stored {
-            match store.get_object(location, GetOptions { range: range.clone(), ..GetOptions::default() }).await {
+            match send_get().await {
                 Ok(stored) => return Ok(Creation::Found(stored)),
                 Err(_) if is_rejected => {}
                 Err(read_error) if read_error.kind == CloudErrorKind::NotFound => error.kind = CloudErrorKind::Conflict,

@@ -40,7 +40,7 @@ mod unix_time;
 pub use cloud::{Cloud, wrap_store};
 pub use concurrency_limit::ConcurrencyLimit;
 pub use concurrent_listing::list_objects_concurrently;
-pub use conditional_create::{Creation, CreationFailure, create_with_retries};
+pub use conditional_create::{Creation, CreationFailure, create_with_requests, create_with_retries};
 pub use config::{CloudConfig, ConfigError};
 pub use discarded_ranges::DiscardedRanges;
 pub use error::{CloudError, CloudErrorKind};

@@ -1,17 +1,17 @@
 //! The requests of a `COPY` to its destination. One without a response may take effect after the statement has ended,
 //! so each write either prevents that or reports it.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{
-    CloudError, CloudErrorKind, GetOptions, MultipartUpload, ObjectLocation, ObjectStore, PutMode, S3Client,
-    UploadedPart,
+    CloudError, CloudErrorKind, Creation, GetOptions, GetOutput, MultipartUpload, ObjectLocation, ObjectStore, PutMode,
+    S3Client, UploadedPart, create_with_requests,
 };
 use coldq_catalog::{CatalogError, Deadline};
 use coldq_write::find_published_etag;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::time::sleep;
 
@@ -41,6 +41,10 @@ pub(super) async fn retry_request<T, F: Future<Output = CloudResult<T>>>(
 
 fn create_timeout_error() -> CloudError {
     CloudError::new(CloudErrorKind::Transient, "the store did not answer in time")
+}
+
+fn create_unsent_error() -> CloudError {
+    CloudError::new(CloudErrorKind::Rejected, "the statement has ended")
 }
 
 pub(super) struct ExportRequests<'a> {
@@ -81,30 +85,33 @@ impl ExportRequests<'_> {
 
     /// Returns the ETag. A request is awaited after an interruption, so that it does not take effect after the deletion.
     pub async fn create_placeholder(&self, unique_location: &ObjectLocation) -> Result<String> {
-        let mut unanswered_count: usize = 0;
-        let send_requests = async {
-            loop {
-                self.deadline.check_can_continue()?;
-                let body = vec![self.placeholder.clone()];
-                let request = self.store.put_object(unique_location, body, PutMode::CreateUnhedged);
-                match self.deadline.run_final_step(request).await {
-                    Some(Ok(etag)) => return Ok(etag),
-                    Some(Err(error)) if error.kind == CloudErrorKind::Rejected => return Err(error.into()),
-                    Some(Err(error)) if error.kind != CloudErrorKind::Transient => {}
-                    _ => unanswered_count += 1,
-                }
-                let read = retry_request(|| self.find_placeholder_etag(unique_location));
-                if let Some(etag) = self.deadline.run_step(read.err_into::<ClientError>()).await? {
-                    // One of the requests has taken effect.
-                    unanswered_count = unanswered_count.saturating_sub(1);
-                    return Ok(etag);
-                }
-                sleep(RETRY_DELAY).await;
-            }
+        self.deadline.check_can_continue()?;
+        let unanswered_count = AtomicUsize::new(0);
+        let send_put = || async {
+            self.deadline.check_can_continue().map_err(|_| create_unsent_error())?;
+            let request =
+                self.store.put_object(unique_location, vec![self.placeholder.clone()], PutMode::CreateUnhedged);
+            let response = self.deadline.run_final_step(request).await.unwrap_or_else(|| Err(create_timeout_error()));
+            let is_unanswered = response.as_ref().is_err_and(|error| error.kind == CloudErrorKind::Transient);
+            unanswered_count.fetch_add(is_unanswered.into(), Ordering::Relaxed);
+            response
         };
-        let etag = send_requests.await;
-        self.has_unanswered_put.fetch_or(unanswered_count > 0, Ordering::Relaxed);
-        etag
+        let send_get = || async {
+            let request = self.store.get_object(unique_location, GetOptions::from_range(0..1));
+            let response = self.deadline.run_step(request.map(Result::Ok)).await;
+            response.unwrap_or_else(|_| Err(create_timeout_error()))
+        };
+        let creation = create_with_requests(send_put, send_get, |failure| failure.error.is_retryable()).await;
+        // If the key was found, one of the unanswered requests has taken effect.
+        let effective_count = usize::from(matches!(creation, Ok(Creation::Found(_))));
+        self.has_unanswered_put.fetch_or(unanswered_count.into_inner() > effective_count, Ordering::Relaxed);
+        match creation {
+            Ok(Creation::Confirmed { etag } | Creation::Found(GetOutput { etag, .. })) => Ok(etag),
+            Err(failure) => {
+                self.deadline.check_can_continue()?;
+                Err(failure.error.into())
+            }
+        }
     }
 
     pub async fn create_upload(&self, location: &ObjectLocation) -> Result<MultipartUpload> {
