@@ -3,10 +3,25 @@
 use coldq_planner::QueryEstimate;
 use coldq_protocol::StageStatistics;
 use coldq_runtime::QueryProgress;
+use coldq_scan::SortAdvice;
 use itertools::Itertools;
 
 use crate::QueryReport;
 use crate::units::{format_bytes, format_count, format_dollars, format_integer};
+
+pub(crate) fn describe_sort_advice(SortAdvice { table_name, byte_count, column_name, order }: &SortAdvice) -> String {
+    let options =
+        order.iter().flat_map(|order| [("partition-by", &order.partition_columns), ("sort-by", &order.sort_columns)]);
+    let options = options
+        .filter(|(_, names)| !names.is_empty())
+        .map(|(option, names)| format!(" --{option} {}", names.join(",")));
+    format!(
+        "the query scans {} of `{table_name}` for few values of `{column_name}`; after `coldq table optimize {table_name}{}` \
+         it would skip the others",
+        format_bytes(*byte_count),
+        options.format("")
+    )
+}
 
 pub(crate) fn describe_estimate(estimate: &QueryEstimate) -> String {
     let exchange = match estimate.exchange_level_count {

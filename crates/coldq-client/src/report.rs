@@ -29,13 +29,15 @@ pub struct QueryReport {
     pub elapsed: Duration,
     /// `None` after a failure.
     pub row_count: Option<u64>,
+    /// How the user can make the query much faster. Only the client that planned it knows that.
+    pub hint: Option<String>,
 }
 
 impl QueryReport {
     pub(crate) fn new(record: QueryRecord, outcome: &Outcome) -> Self {
         let elapsed = Duration::from_millis(outcome.finished_unix_ms.saturating_sub(record.started_unix_ms));
         let row_count = outcome.result.as_ref().ok().map(ResultManifest::count_rows);
-        Self { record, statistics: outcome.statistics.clone(), elapsed, row_count }
+        Self { record, statistics: outcome.statistics.clone(), elapsed, row_count, hint: None }
     }
 
     pub(crate) fn get_cost(&self) -> QueryCost {
@@ -65,6 +67,7 @@ impl QueryReport {
         });
         if let (Value::Object(fields), Value::Object(statistics)) = (&mut document, json!(self.statistics)) {
             fields.extend(statistics);
+            fields.extend(self.hint.iter().map(|hint| ("hint".to_owned(), json!(hint))));
         }
         document
     }

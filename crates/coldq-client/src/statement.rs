@@ -17,7 +17,7 @@ use datafusion::error::DataFusionError;
 use futures::{TryFutureExt, TryStreamExt};
 use serde_json::{Value, json};
 
-use crate::explain::{describe_estimate, describe_run};
+use crate::explain::{describe_estimate, describe_run, describe_sort_advice};
 use crate::extra_tables::{Snapshot, Uploads};
 use crate::planning_thread::run_on_planning_thread;
 use crate::query_context::describe_context;
@@ -256,6 +256,11 @@ impl Connection {
 }
 
 impl PreparedStatement {
+    /// Returns how the user can make this query much faster.
+    pub fn describe_hint(&self) -> Option<String> {
+        self.plan.sort_advice.as_ref().map(describe_sort_advice)
+    }
+
     pub fn describe_estimate(&self) -> String {
         describe_estimate(&self.plan.estimate)
     }
@@ -382,7 +387,11 @@ impl PreparedStatement {
             self.discard_statement().await;
             return Err(ClientError::Planning("EXPLAIN cannot give the rows of a table or of a file".into()));
         }
-        self.resolve_pivots(watcher).await?.launch_plan().await?.wait_for_result(watcher).await
+        let statement = self.resolve_pivots(watcher).await?;
+        let hint = statement.describe_hint();
+        let mut result = statement.launch_plan().await?.wait_for_result(watcher).await?;
+        result.report.hint = hint;
+        Ok(result)
     }
 
     pub async fn run_statement(self, watcher: &QueryWatcher) -> Result<StatementOutput> {
@@ -392,6 +401,7 @@ impl PreparedStatement {
         let (stages, estimate) = (self.plan.describe_stages()?, self.describe_estimate());
         let version = self.request.dataset_version.unwrap_or_default();
         let text = format!("{stages}\nDataset version: {version}\nEstimate: {estimate}\n");
+        let text = text + &self.describe_hint().map_or(String::new(), |hint| format!("Hint: {hint}\n"));
         if self.kind == StatementKind::Explain {
             self.discard_statement().await;
             return Ok(StatementOutput::Explanation { text, result: None });

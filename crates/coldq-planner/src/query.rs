@@ -52,6 +52,7 @@ pub struct DistributedPlan {
     pub row_schema: SchemaRef,
     /// The query of a `DELETE` selects every row of these files, and its result leaves them out.
     pub matched_file_keys: Vec<String>,
+    pub sort_advice: Option<coldq_scan::SortAdvice>,
     stages: FinishedStages,
 }
 
@@ -136,5 +137,6 @@ pub async fn plan_query_into(
     let mut stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
     (stages.graph.cost_model, stages.graph.exchange_level_count) = (cost_model, options.exchange_levels);
     stages.graph.max_running_task_count = options.worker_count;
-    Ok(DistributedPlan { row_schema, matched_file_keys, estimate: estimate_query(&stages.graph, &scans), stages })
+    let estimate = estimate_query(&stages.graph, &scans);
+    Ok(DistributedPlan { row_schema, matched_file_keys, estimate, sort_advice: scans.sort_advice, stages })
 }

@@ -16,6 +16,7 @@ mod provider;
 mod pruning;
 mod read;
 mod runtime_filter;
+mod sort_advice;
 mod split;
 mod top_rows;
 mod virtual_columns;
@@ -32,6 +33,7 @@ pub use provider::{ParquetTable, open_tables};
 pub use pruning::is_nondecreasing;
 pub use read::RowGroupSummary;
 pub use runtime_filter::RuntimeFilter;
+pub use sort_advice::SortAdvice;
 pub use split::{ScanFile, Split, divide_splits};
 pub use top_rows::TopRows;
 

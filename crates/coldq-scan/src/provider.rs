@@ -28,7 +28,9 @@ use crate::virtual_columns::create_table_column;
 /// Sends no request: a table's manifests are read when it is scanned.
 pub fn open_tables(store: &Arc<dyn ObjectStore>, version: &DatasetVersion) -> BTreeMap<String, Arc<dyn TableProvider>> {
     let open_table = |(name, record): (&String, &Arc<TableRecord>)| {
-        (name.clone(), Arc::new(ParquetTable::new(Arc::clone(store), name, Arc::clone(record))) as _)
+        let table =
+            ParquetTable { is_in_catalog: true, ..ParquetTable::new(Arc::clone(store), name, Arc::clone(record)) };
+        (name.clone(), Arc::new(table) as _)
     };
     version.tables.iter().map(open_table).collect()
 }
@@ -38,6 +40,7 @@ pub struct ParquetTable {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) name: String,
     pub(crate) record: Arc<TableRecord>,
+    pub(crate) is_in_catalog: bool,
     /// The columns of `record`, then the virtual ones.
     columns: Vec<TableColumn>,
     schema: SchemaRef,
@@ -54,7 +57,15 @@ impl std::fmt::Debug for ParquetTable {
 impl ParquetTable {
     pub fn new(store: Arc<dyn ObjectStore>, name: &str, record: Arc<TableRecord>) -> Self {
         let columns = record.columns.iter().cloned().chain(VirtualColumn::ALL.map(create_table_column)).collect_vec();
-        Self { store, name: name.to_owned(), schema: create_schema(&columns), columns, record, substitutions: None }
+        Self {
+            store,
+            name: name.to_owned(),
+            schema: create_schema(&columns),
+            columns,
+            record,
+            is_in_catalog: false,
+            substitutions: None,
+        }
     }
 
     /// Opens objects of one bucket that are not in the catalog, such as a saved result. This process reads their

@@ -199,6 +199,7 @@ impl ReportArgs {
         self.write_reports(&result.report).await?;
         let hint = format!("; the result is saved: coldq result {}", result.report.record.query_id);
         listener.run_interruptible(self.rows.write_result(result), hint).await?;
+        result.report.hint.iter().for_each(|hint| print_message(&format!("hint: {hint}")));
         print_message(&result.report.describe_summary());
         Ok(())
     }
@@ -240,6 +241,7 @@ pub async fn run_query_command(args: QueryArgs) -> Result<()> {
     }
     let statement = session.prepare_text(&sql, &options, &Default::default()).await?;
     let status = print_line(&statement.describe_estimate());
+    statement.describe_hint().inspect(|hint| print_message(&format!("hint: {hint}")));
     if let Err(error) = statement.check_cost_limit() {
         print_message(&format!("without --dry-run: {error}"));
     }

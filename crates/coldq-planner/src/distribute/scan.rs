@@ -6,7 +6,7 @@ use coldq_csv::CsvScan;
 use coldq_fragment::{Operator, Plan};
 use coldq_operators::asof::AsofJoinExec;
 use coldq_protocol::cost::CostModel;
-use coldq_scan::TableScanExec;
+use coldq_scan::{SortAdvice, TableScanExec};
 use datafusion::arrow::array::make_comparator;
 use datafusion::arrow::compute::SortOptions;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -57,10 +57,13 @@ pub(crate) struct ScanSummary {
     pub byte_count: u64,
     pub retrieval_dollars: f64,
     pub largest_scan_seconds: f64,
+    /// That of the largest scan that has one.
+    pub sort_advice: Option<SortAdvice>,
 }
 
 pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
-    let mut summary = ScanSummary { byte_count: 0, retrieval_dollars: 0.0, largest_scan_seconds: 0.0 };
+    let mut summary =
+        ScanSummary { byte_count: 0, retrieval_dollars: 0.0, largest_scan_seconds: 0.0, sort_advice: None };
     // The history of an ASOF join is read only as far as a key needs it.
     let mut histories: Vec<&Plan> = Vec::new();
     plan.apply(|node| {
@@ -72,6 +75,8 @@ pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
             summary.byte_count += scan.get_byte_count();
             summary.retrieval_dollars += scan.estimate_retrieval_dollars();
             summary.largest_scan_seconds = summary.largest_scan_seconds.max(estimate_scan_seconds(scan));
+            let advices = summary.sort_advice.take().into_iter().chain(scan.find_sort_advice());
+            summary.sort_advice = advices.max_by_key(|advice| advice.byte_count);
         } else if let Some(scan) = CsvScan::find_in(node) {
             summary.byte_count += scan.get_byte_count();
             summary.retrieval_dollars += scan.estimate_retrieval_dollars();
