@@ -235,7 +235,12 @@ def predict_optimize(table: Table, planned_parts: list[Part], may_fail: bool, re
         states |= {(successor, count + 1) for state, count in states if (successor := add_part(state, part))}
     successes = {Outcome(state, state.exists) for state, count in states if count == len(planned_parts)}
     failures = {Outcome(state, False) for state, count in states if count >= reported_count}
-    return successes | failures if may_fail or not successes else successes
+    if not successes:
+        # The steps with conflicts are discarded, which is no failure if nothing is left to sort.
+        kept_count, order = max(count for _, count in states), planned_parts[0].order
+        states = {(state, count) for state, count in states if count == kept_count and state.exists}
+        return failures | {Outcome(state, True) for state, _ in states if not plan_parts(state, order)}
+    return successes | failures if may_fail else successes
 
 
 def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> set[Outcome]:

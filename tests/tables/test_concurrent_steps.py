@@ -74,3 +74,15 @@ def test_every_step_of_an_unconfirmed_commit_keeps_its_files(table):
     assert table.run_sql("SELECT id FROM t ORDER BY id") == SORTED_IDS
     table.optimize_files()
     assert table.run_sql("SELECT id FROM t ORDER BY rowid") == SORTED_IDS
+
+
+def test_run_that_loses_its_steps_to_another_run_succeeds(table):
+    """A created table promotes each part at once, so the same sources cannot be sorted twice."""
+    table.run_sql("CREATE TABLE saved AS FROM t")
+    table.cloud.run_command("table", "remove", "t")
+    table.run_sql("CREATE TABLE t AS FROM saved WHERE day = 0")
+    for day in range(1, DAY_COUNT):
+        table.run_sql(f"INSERT INTO t FROM saved WHERE day = {day}")
+    process = optimize_with_shared_commit(table, forward_request, table.optimize_files)
+    assert process.returncode == 0 and process.stderr.count("discarded") == DAY_COUNT, process.stderr
+    assert table.run_sql("SELECT id FROM t ORDER BY rowid") == SORTED_IDS

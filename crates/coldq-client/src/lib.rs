@@ -37,4 +37,4 @@ pub use session::description::count_parameters;
 pub use session::text::{is_complete_sql, quote_name, split_statements, trim_leading_comments};
 pub use statement::{DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, PreparedStatement, QueryOptions, StatementOutput};
 pub use units::{format_bytes, format_count};
-pub use write::{OptimizeStep, TableOptimizer};
+pub use write::{OptimizeStep, TableOptimizer, WrittenStep};

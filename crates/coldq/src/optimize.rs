@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use clap::Args;
 use coldq_catalog::TableOrder;
 use coldq_client::{
-    Connection, DEFAULT_MAX_COST_DOLLARS, OptimizeStep, QueryOptions, TableOptimizer, format_bytes, format_count,
+    Connection, DEFAULT_MAX_COST_DOLLARS, OptimizeStep, QueryOptions, TableOptimizer, WrittenStep, format_count,
 };
 
 use crate::query::{parse_dollars, parse_timeout};
@@ -57,36 +57,41 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
         remaining_dollars,
         watcher: &watcher,
         committer: Default::default(),
+        conflict: Default::default(),
     };
     let (estimated_dollars, committed_version) = (Cell::new(0.0), Cell::new(None));
-    let visit_step = async |step: OptimizeStep, step_index: usize, step_count: usize| -> Result<()> {
-        let step_number = step_index + 1;
-        let files = format_count(step.input.get_file_count(), "file");
-        let label = format!("step {step_number} of {step_count} ({files}, {})", format_bytes(step.input.byte_count));
-        if args.dry_run {
-            estimated_dollars.update(|dollars| dollars + step.statement.estimate_cost_dollars());
-            print_line(&format!("{label}: {}", step.statement.describe_estimate()))?;
-        } else {
-            let is_total_binding = optimizer.remaining_dollars.get() < args.max_cost_dollars;
-            let change = match optimizer.run_step(step).await {
-                Err(error) if is_total_binding && error.is_over_cost_limit() => {
-                    let cause = error.format_without_cost_hint();
-                    bail!("{label} exceeds what is left of --max-total-cost: {cause}; raise --max-total-cost");
-                }
-                // The step's own queries have lowered `remaining_dollars`, so either limit may have stopped it.
-                Err(error)
-                    if optimizer.remaining_dollars.get() < args.max_cost_dollars && error.is_over_cost_limit() =>
-                {
-                    bail!("{label}: {}; raise --max-cost and --max-total-cost", error.format_without_cost_hint());
-                }
-                result => result?,
-            };
-            print_message(&format!("{label}: {}", change.describe_summary()));
-            committed_version.update(|number| change.dataset_version.max(number));
+    let print_estimate = async |step: OptimizeStep| {
+        estimated_dollars.update(|dollars| dollars + step.statement.estimate_cost_dollars());
+        print_line(&format!("{}: {}", step.label, step.statement.describe_estimate()))
+    };
+    let write_step = async |step: OptimizeStep| {
+        let (label, is_total_binding) = (step.label.clone(), optimizer.remaining_dollars.get() < args.max_cost_dollars);
+        match optimizer.write_step(step).await {
+            Err(error) if is_total_binding && error.is_over_cost_limit() => {
+                let cause = error.format_without_cost_hint();
+                bail!("{label} exceeds what is left of --max-total-cost: {cause}; raise --max-total-cost");
+            }
+            // Other steps have lowered `remaining_dollars`, so either limit may have stopped it.
+            Err(error) if optimizer.remaining_dollars.get() < args.max_cost_dollars && error.is_over_cost_limit() => {
+                bail!("{label}: {}; raise --max-cost and --max-total-cost", error.format_without_cost_hint());
+            }
+            result => Ok((label, result?)),
         }
+    };
+    let commit_step = async |(label, step): (String, WrittenStep)| {
+        let Some(change) = optimizer.commit_step(step).await? else {
+            print_message(&format!("{label}: discarded, since another statement has changed its sources"));
+            return Ok(());
+        };
+        print_message(&format!("{label}: {}", change.describe_summary()));
+        committed_version.update(|number| change.dataset_version.max(number));
         Ok(())
     };
-    let step_count = optimizer.visit_steps(visit_step).await?;
+    let step_count = match args.dry_run {
+        true => optimizer.visit_steps(print_estimate, async |()| Ok(())).await?,
+        false => optimizer.visit_steps(write_step, commit_step).await?,
+    };
+    optimizer.check_conflicts().await?;
     let (estimated_dollars, mut committed_version) = (estimated_dollars.get(), committed_version.get());
     if committed_version.is_none() && !args.dry_run {
         committed_version = Some(optimizer.store_order().await?);

@@ -32,7 +32,7 @@ use futures::future::{join, try_join_all};
 use futures::lock::Mutex;
 use itertools::Itertools;
 
-pub use self::optimize::{OptimizeStep, TableOptimizer};
+pub use self::optimize::{OptimizeStep, TableOptimizer, WrittenStep};
 pub(crate) use self::outcome::PendingWrite;
 use self::outcome::describe_failure;
 use crate::report::QueryCost;

@@ -30,11 +30,18 @@ struct FileRange {
     upper: Bound,
 }
 
-/// `files` has the statistics of the first partition column, if there is one. Each unit is in dataset order.
-pub(super) fn divide_into_units(files: &TableFiles, parts: &[Part]) -> Result<Vec<Vec<DataFile>>> {
+pub(super) struct Unit {
+    /// In dataset order.
+    pub files: Vec<DataFile>,
+    /// True if all rows have the same value of the first partition column, which then need not be a sort key.
+    pub is_one_partition: bool,
+}
+
+/// `files` has the statistics of the first partition column, if there is one.
+pub(super) fn divide_into_units(files: &TableFiles, parts: &[Part]) -> Result<Vec<Unit>> {
     let data_files = files.iterate_files().collect_vec();
     let Some(statistics) = files.statistics.columns.first() else {
-        return Ok(vec![data_files.into_iter().cloned().collect()]);
+        return Ok(vec![Unit { files: data_files.into_iter().cloned().collect(), is_one_partition: false }]);
     };
     let (minimums, maximums) = statistics.compute_partition_bounds()?;
     let mut ranges = Vec::new();
@@ -56,19 +63,22 @@ pub(super) fn divide_into_units(files: &TableFiles, parts: &[Part]) -> Result<Ve
     let find_part = |range: &FileRange| part_indices.get(&data_files[range.file_index].key);
     let last_indices: HashMap<&usize, usize> =
         ranges.iter().enumerate().filter_map(|(index, range)| Some((find_part(range)?, index))).collect();
-    let (mut units, mut upper, mut last_part_index) = (Vec::<Vec<usize>>::new(), &Bound::Null, 0);
+    let (mut units, mut upper, mut last_part_index) = (Vec::<Vec<&FileRange>>::new(), &Bound::Null, 0);
     for (index, range) in ranges.iter().enumerate() {
         match units.last_mut() {
-            Some(unit) if range.lower <= *upper || index <= last_part_index => unit.push(range.file_index),
-            _ => units.push(vec![range.file_index]),
+            Some(unit) if range.lower <= *upper || index <= last_part_index => unit.push(range),
+            _ => units.push(vec![range]),
         }
         if range.upper > *upper {
             upper = &range.upper;
         }
         last_part_index = last_part_index.max(find_part(range).map_or(0, |part_index| last_indices[part_index]));
     }
-    Ok(units
-        .into_iter()
-        .map(|unit| unit.into_iter().sorted().map(|index| data_files[index].clone()).collect())
-        .collect())
+    let create_unit = |ranges: Vec<&FileRange>| Unit {
+        files: ranges.iter().map(|range| range.file_index).sorted().map(|index| data_files[index].clone()).collect(),
+        // The bounds of floats omit NaN.
+        is_one_partition: !minimums.data_type().is_floating()
+            && ranges.iter().flat_map(|range| [&range.lower, &range.upper]).all_equal(),
+    };
+    Ok(units.into_iter().map(create_unit).collect())
 }

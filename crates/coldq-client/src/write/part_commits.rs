@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use coldq_aws::ObjectLocation;
 use coldq_catalog::{CatalogError, Part, TableChange, TableRecord};
 use futures::channel::oneshot;
+use futures::future::{Either, select};
 use futures::lock::Mutex;
 use itertools::Itertools;
 
@@ -31,7 +32,12 @@ impl PartCommitter {
         };
         let (sender, mut receiver) = oneshot::channel();
         self.pending_parts.borrow_mut().push((part.clone(), write.directory.clone(), sender));
-        let _guard = self.commit_lock.lock().await;
+        // The lock is not fair, so a step whose part another has committed must not wait for it.
+        let _guard = match select(&mut receiver, self.commit_lock.lock()).await {
+            Either::Left((Ok(commit), _)) => return commit,
+            Either::Left((Err(_), lock)) => lock.await,
+            Either::Right((guard, _)) => guard,
+        };
         let mut received = receiver.try_recv();
         if matches!(received, Ok(None)) {
             let (parts, directories, senders): (_, _, Vec<_>) = self.pending_parts.take().into_iter().multiunzip();

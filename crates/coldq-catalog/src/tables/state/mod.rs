@@ -183,12 +183,16 @@ impl TableState {
 
     /// Returns for each of `inputs` the part, still without files, that has its rows in `order`. An input has files of
     /// the scan list, and of a part either all or none.
-    pub fn plan_parts(&self, inputs: &[Vec<DataFile>], order: &TableOrder) -> Result<Vec<Part>> {
+    pub fn plan_parts<'a>(
+        &self,
+        inputs: impl Iterator<Item = &'a [DataFile]>,
+        order: &TableOrder,
+    ) -> Result<Vec<Part>> {
         let mut sources_by_key: HashMap<&str, &[IndexedFile]> =
             self.base_files.iter().map(|indexed| (&*indexed.file.key, std::slice::from_ref(indexed))).collect();
         sources_by_key.extend(self.parts.iter().map(|part| (&*part.files[0].file.key, &part.sources[..])));
         let columns = self.interpret_columns()?;
-        let plan_part = |files: &Vec<DataFile>| Part {
+        let plan_part = |files: &[DataFile]| Part {
             files: Vec::new(),
             sources: files
                 .iter()
@@ -199,7 +203,7 @@ impl TableState {
             order: order.clone(),
             columns: columns.clone(),
         };
-        Ok(inputs.iter().map(plan_part).collect())
+        Ok(inputs.map(plan_part).collect())
     }
 
     /// Adds `part`, which may have been planned on an earlier state, and drops the parts whose sources it has. Returns
