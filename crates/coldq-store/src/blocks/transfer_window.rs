@@ -15,8 +15,13 @@ use crate::health::ThroughputMeter;
 
 /// The window holds the bytes that recently passed in this time, so it grows while transfers are faster than this.
 const TARGET_LATENCY: Duration = Duration::from_millis(100);
-/// A transfer leaves the window after this time, so that silent peers cannot halt the transfers with other peers.
-const MAX_OCCUPATION_TIME: Duration = Duration::from_millis(250);
+/// A late transfer leaves the window, so that slow or silent peers cannot halt the transfers with other peers. The
+/// threshold follows the median latency, which those peers do not change, but this node's own link does.
+const LATE_THRESHOLD_PER_MEDIAN: u32 = 2;
+const MIN_LATE_THRESHOLD: Duration = Duration::from_millis(250);
+const MAX_LATE_THRESHOLD: Duration = Duration::from_secs(1);
+/// Each transfer moves the estimate of the median by this factor.
+const MEDIAN_STEP_FACTOR: f64 = 1.25;
 /// A call's packets and wake-ups cost as much as this many bytes.
 const CALL_OVERHEAD_BYTES: usize = 48 << 10;
 
@@ -24,6 +29,7 @@ pub struct TransferWindow {
     min_size: usize,
     in_flight_bytes: AtomicUsize,
     throughput: ThroughputMeter,
+    late_threshold: parking_lot::Mutex<Duration>,
     /// Admits transfers in order. Only its holder waits for `release_signal`.
     queue: Mutex<()>,
     release_signal: Notify,
@@ -47,6 +53,7 @@ impl TransferWindow {
             min_size,
             in_flight_bytes: 0.into(),
             throughput: ThroughputMeter::new(),
+            late_threshold: MIN_LATE_THRESHOLD.into(),
             queue: Mutex::new(()),
             release_signal: Notify::new(),
         }
@@ -57,7 +64,9 @@ impl TransferWindow {
         let (start_time, size) = (Instant::now(), byte_count + CALL_OVERHEAD_BYTES);
         let permit = self.acquire_permit(size).await;
         let (queue_time, mut transfer) = (start_time.elapsed(), pin!(transfer));
-        let result = timeout(MAX_OCCUPATION_TIME, &mut transfer).await;
+        let late_threshold = *self.late_threshold.lock();
+        let result = timeout(late_threshold, &mut transfer).await;
+        self.record_latency(start_time.elapsed() - queue_time);
         drop(permit);
         let output = match result {
             Ok(output) => output,
@@ -75,6 +84,13 @@ impl TransferWindow {
         }
         self.in_flight_bytes.fetch_add(size, Ordering::Relaxed);
         WindowPermit { window: self, size }
+    }
+
+    fn record_latency(&self, latency: Duration) {
+        let mut threshold = self.late_threshold.lock();
+        let is_above_median = LATE_THRESHOLD_PER_MEDIAN * latency > *threshold;
+        let factor = if is_above_median { MEDIAN_STEP_FACTOR } else { MEDIAN_STEP_FACTOR.recip() };
+        *threshold = threshold.mul_f64(factor).clamp(MIN_LATE_THRESHOLD, MAX_LATE_THRESHOLD);
     }
 
     fn get_size(&self) -> usize {
@@ -106,14 +122,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn saturated_link_stays_busy_with_a_short_queue() {
-        let link = Mutex::new(());
+        for (transfer_ms, max_expected_count) in [(40, 4), (120, 8)] {
+            let link = Mutex::new(());
 
-        let measurement = measure_transfers(async |_| {
-            let _link_guard = link.lock().await;
-            sleep(Duration::from_millis(40)).await;
-        });
+            let (max_count, duration) = measure_transfers(async |_| {
+                let _link_guard = link.lock().await;
+                sleep(Duration::from_millis(transfer_ms)).await;
+            })
+            .await;
 
-        assert_eq!(measurement.await, (4, Duration::from_secs(40)));
+            assert!(max_count <= max_expected_count, "max_count={max_count}, transfer_ms={transfer_ms}");
+            assert_eq!(duration, Duration::from_secs(transfer_ms));
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -129,6 +149,6 @@ mod tests {
 
         let (_, duration) = measure_transfers(async |index| sleep(silence * u32::from(index < 8)).await).await;
 
-        assert_eq!(duration, silence + MAX_OCCUPATION_TIME);
+        assert!(duration < silence + MAX_LATE_THRESHOLD, "duration={duration:?}");
     }
 }
