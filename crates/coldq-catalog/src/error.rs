@@ -67,6 +67,9 @@ pub enum CatalogError {
     #[error("`{0}` is a view, not a table")]
     NameOfView(String),
 
+    #[error("`{0}` is now a table or a plain view; drop that first")]
+    NameOfOtherRelation(String),
+
     #[error(
         "files that `table optimize` sorted are missing: {}; restore them, remove their rows with `--missing-files drop`, \
          or keep their rows with `coldq table promote`{}",

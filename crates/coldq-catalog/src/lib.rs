@@ -13,6 +13,7 @@ mod manifests;
 mod tables;
 mod upgrade;
 mod versions;
+mod views;
 
 pub use columns::conversion::convert_to_table_type;
 pub use columns::hive::{NULL_DIRECTORY_VALUE, infer_partitions};
@@ -50,3 +51,7 @@ pub use tables::table_refresh::{AddedTable, TableSource};
 pub use tables::write_record::WriteRecord;
 pub use versions::private_version::{PrivateVersion, ReadSet};
 pub use versions::version::{Catalog, DatasetVersion};
+pub use views::{
+    ComputedPartitions, InputFiles, Materialization, NULL_VALUE, PartitionRange, PartitionStates, StoredPartitions,
+    VALUE_RANGE, ViewContext, read_partition_values,
+};

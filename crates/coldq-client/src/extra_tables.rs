@@ -192,7 +192,9 @@ impl Connection {
             has_listing: references.has_listing(),
         };
         self.record_reads(reads.clone());
-        self.open_catalog_tables(&mut version, &references).await?;
+        self.open_catalog_tables(&mut version, &references.table_names).await?;
+        let step = options.computed_partitions.as_ref();
+        let materialized_views = self.open_materialized_views(&version, &references.table_names, step).await?;
         let catalog_tables = references.table_names.iter().filter_map(|name| version.find_table(name));
         let other_tables = result_tables.iter().chain(&local_tables).map(|table| &table.files);
         let other_tables = other_tables.chain(file_tables.iter().map(|(_, table)| table));
@@ -209,6 +211,7 @@ impl Connection {
         let mut shared = SharedDefinitions {
             statements,
             view_names: version.views.keys().cloned().collect(),
+            materialized_views,
             tables: tables.clone(),
             session_relation_statements: relation_statements,
         };
@@ -231,13 +234,17 @@ impl Connection {
         })
     }
 
-    /// Replaces the record of each referenced table by the one with which a query reads it.
-    async fn open_catalog_tables(&self, version: &mut DatasetVersion, references: &References) -> Result<()> {
+    /// Replaces the record of each table in `names` by the one with which a query reads it.
+    pub(crate) async fn open_catalog_tables(
+        &self,
+        version: &mut DatasetVersion,
+        names: &BTreeSet<String>,
+    ) -> Result<()> {
         let (catalog, accepted_names) = (self.get_catalog(), std::env::var("COLDQ_ACCEPT_VALUES").unwrap_or_default());
         let mut openings = Vec::new();
         for (name, record) in &mut version.tables {
             let is_accepted = accepted_names.split(',').any(|other| other.eq_ignore_ascii_case(name));
-            let is_referenced = references.table_names.iter().any(|other| other.eq_ignore_ascii_case(name));
+            let is_referenced = names.iter().any(|other| other.eq_ignore_ascii_case(name));
             openings.extend(
                 is_referenced
                     .then(|| catalog.open_table(record, version.number, is_accepted, coldq_lake::resolve_snapshot)),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use arrow::array::AsArray;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, SchemaRef};
-use coldq_catalog::{DatasetVersion, Deadline, ReadSet};
+use coldq_catalog::{DatasetVersion, Deadline, PartitionRange, ReadSet};
 use coldq_planner::{DistributedPlan, PlanOptions, plan_query_into};
 use coldq_protocol::{Stage, Usage};
 use coldq_runtime::{Platform, QueryRequest};
@@ -58,6 +58,8 @@ pub struct QueryOptions {
     pub has_own_time_zone: bool,
     /// Set if threads share the session. A transaction accepts only the statements of the thread that has begun it.
     pub caller: Option<ThreadId>,
+    /// Set by a refresh: a materialized view then has only the partitions in this range, from its query.
+    pub computed_partitions: Option<(String, PartitionRange)>,
 }
 
 impl Default for QueryOptions {
@@ -76,6 +78,7 @@ impl Default for QueryOptions {
             records_timeline: false,
             has_own_time_zone: false,
             caller: None,
+            computed_partitions: None,
         }
     }
 }

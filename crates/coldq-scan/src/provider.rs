@@ -103,6 +103,10 @@ impl ParquetTable {
         self.substitutions.clone().unwrap_or_else(|| self.record.list_substitutions())
     }
 
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
     pub fn get_record(&self) -> &TableRecord {
         &self.record
     }

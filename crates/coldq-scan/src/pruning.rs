@@ -264,7 +264,7 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    /// Handles a literal, a column, and concatenations and nondecreasing functions of those.
+    /// Handles a literal, a column, and concatenations, local times and nondecreasing functions of those.
     pub fn compute_ranges(&self, expression: &Expression) -> Option<ValueRanges> {
         if let Some(value) = get_literal(expression) {
             return Some(self.create_literal_range(value));
@@ -272,7 +272,9 @@ impl<'a> Evaluator<'a> {
         if let Some(column) = expression.downcast_ref::<Column>() {
             return Some(self.get_column_ranges(column.index()));
         }
-        if let Some(ranges) = self.compute_concatenated_ranges(expression) {
+        if let Some(ranges) =
+            self.compute_concatenated_ranges(expression).or_else(|| self.compute_local_ranges(expression))
+        {
             return Some(ranges);
         }
         let children = expression.children();
@@ -309,8 +311,9 @@ impl<'a> Evaluator<'a> {
         })
     }
 
-    /// Evaluates any deterministic predicate in the containers where each of its columns has a single value.
-    fn evaluate_on_constants(&self, expression: &Expression) -> Option<Outcomes> {
+    /// Evaluates any deterministic expression in the containers where each of its columns has a single value. Returns
+    /// those containers, and a result for each of them.
+    pub fn compute_constants(&self, expression: &Expression) -> Option<(BooleanBuffer, ArrayRef)> {
         if is_volatile(expression) {
             return None;
         }
@@ -336,6 +339,11 @@ impl<'a> Evaluator<'a> {
         let results =
             evaluate_on_arrays(&renumber_columns(expression, &column_indices).ok()?, values, constant_indices.len())
                 .ok()?;
+        Some((is_constant, results))
+    }
+
+    fn evaluate_on_constants(&self, expression: &Expression) -> Option<Outcomes> {
+        let (is_constant, results) = self.compute_constants(expression)?;
         let results = results.as_boolean_opt()?;
         let collect_outcome = |outcome: Option<bool>| {
             let mut results = results.iter();

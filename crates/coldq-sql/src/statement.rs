@@ -10,6 +10,7 @@ use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err,
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{DescribeAlias, Statement};
 
+use crate::MaterializedView;
 use crate::binder::{Binder, BoundQuery};
 use crate::definitions::Definitions;
 use crate::overloads::Resolver;
@@ -26,6 +27,8 @@ pub struct SharedDefinitions {
     pub statements: Vec<String>,
     /// Those of all views, reachable or not.
     pub view_names: Vec<String>,
+    /// The reachable ones among them that are materialized.
+    pub materialized_views: BTreeMap<String, MaterializedView>,
     /// The tables that the views may read.
     pub tables: Tables,
     /// [`crate::Dependencies::relation_statements`], which a shared macro can add to.
@@ -153,7 +156,7 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
     definitions.add_shared_statements(&options.shared.statements)?;
     let time_zone = definitions.time_zone.unwrap_or(Zone::parse(&options.time_zone)?.get_name());
     let now_microseconds = options.now_microseconds.unwrap_or_else(|| chrono::Utc::now().timestamp_micros());
-    let resolver = Resolver { time_zone, now_microseconds };
+    let resolver = Resolver { time_zone, now_microseconds: Some(now_microseconds) };
     let (statement, explain_analyze) = match statement {
         Statement::Explain { describe_alias: DescribeAlias::Explain, analyze, options, statement, .. } => {
             let is_option_set =

@@ -15,6 +15,7 @@ mod table;
 mod terminal;
 mod text_file;
 mod versions;
+mod views;
 
 use std::process::ExitCode;
 

@@ -1,6 +1,6 @@
 //! `coldq table`: adds and removes tables, and lists tables and dataset versions.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use arrow::datatypes::DataType;
@@ -9,7 +9,7 @@ use coldq_catalog::{
     AddedTables, Catalog, MissingFiles, RefreshChoices, SnapshotSelection, TableRecord, TableSelection, TableSource,
     remove_tables,
 };
-use coldq_client::{Connection, format_bytes, format_count};
+use coldq_client::{Connection, format_bytes, format_count, order_materialized_views};
 use coldq_functions::types::{format_type, parse_type};
 use itertools::Itertools;
 
@@ -17,6 +17,7 @@ use crate::optimize::{OptimizeArgs, run_optimize_command};
 use crate::promote::{PromoteArgs, run_promote_command};
 use crate::terminal::{self, print_line, print_message};
 use crate::versions::{VersionCommand, format_command_line, run_version_command};
+use crate::views::{ViewCostLimits, print_materialized_views, refresh_views};
 
 #[derive(Args)]
 pub struct TableArgs {
@@ -40,13 +41,15 @@ enum TableCommand {
         #[command(flatten)]
         options: IndexOptions,
     },
-    /// List the tables' URLs again, report what has changed, and print the new dataset version.
+    /// List the tables' URLs again, store the missing partitions of materialized views, and print the new dataset version.
     Refresh {
-        /// [default: all tables]
+        /// [default: all tables and materialized views]
         #[arg(value_name = "NAME")]
         names: Vec<String>,
         #[command(flatten)]
         options: IndexOptions,
+        #[command(flatten)]
+        limits: ViewCostLimits,
     },
     /// Write sorted, compacted parts that queries read instead of a table's files, and print the new dataset version.
     Optimize(OptimizeArgs),
@@ -61,7 +64,7 @@ enum TableCommand {
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
     },
-    /// Print each table's name, size and URL, and each view's and macro's definition.
+    /// Print each table's name, size and URL, each view's and macro's definition, and the stored partitions.
     List {
         /// The version to describe, instead of the latest.
         #[arg(long)]
@@ -112,20 +115,12 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     match args.command {
         TableCommand::Add { tables, has_plain_files, options } => {
             let selection = TableSelection::Sources(parse_sources(&tables, has_plain_files, &options)?);
-            print_added_tables(&connection.add_tables(&selection, options.timeout).await.context("cannot add tables")?);
+            let added = connection.add_tables(&selection, options.timeout).await.context("cannot add tables")?;
+            print_added_tables(&added);
+            terminal::print_version(added.version_number);
         }
-        TableCommand::Refresh { names, options } => {
-            let choices = options.get_choices(names.len())?;
-            let selection = TableSelection::Refresh { names, snapshot_id: options.snapshot_id, choices };
-            let added = connection.add_tables(&selection, options.timeout).await.context("cannot refresh tables")?;
-            if !added.tables.is_empty() || added.failures.is_empty() {
-                print_added_tables(&added);
-            }
-            for (name, cause) in &added.failures {
-                print_message(&format!("error: cannot refresh `{name}`: {cause}"));
-            }
-            let table_count = added.tables.len() + added.failures.len();
-            ensure!(added.failures.is_empty(), "{} of {table_count} tables were left unchanged", added.failures.len());
+        TableCommand::Refresh { names, options, limits } => {
+            run_refresh_command(&connection, names, &options, &limits).await?
         }
         TableCommand::Promote(args) => run_promote_command(catalog, args).await?,
         TableCommand::Optimize(args) => run_optimize_command(&connection, args).await?,
@@ -140,10 +135,12 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             print_exclusive_rows(&catalog, &names, number - 1).await.ok();
         }
         TableCommand::List { dataset_version } => {
-            let version = catalog.load_version(dataset_version).await?;
+            let mut version = catalog.load_version(dataset_version).await?;
             for (name, table) in &version.tables {
                 print_line(&format!("{name}\t{}\t{}", describe_size(table), table.url))?;
             }
+            print_materialized_views(&connection, &version).await?;
+            version.views.retain(|name, _| !version.materializations.contains_key(name));
             for (kind, statements) in [("view", &version.views), ("macro", &version.macros)] {
                 // A scalar macro and a table macro of one name share an entry.
                 let statements = statements.iter().flat_map(|(name, entry)| {
@@ -157,6 +154,43 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
         }
         TableCommand::Version(command) => run_version_command(&catalog, command).await?,
     }
+    Ok(())
+}
+
+/// Commits the tables first, and then stores the missing partitions of the materialized views.
+async fn run_refresh_command(
+    connection: &Connection,
+    mut names: Vec<String>,
+    options: &IndexOptions,
+    limits: &ViewCostLimits,
+) -> anyhow::Result<()> {
+    let (start_time, selects_all) = (Instant::now(), names.is_empty());
+    let mut view_names = order_materialized_views(&connection.get_catalog().load_version(None).await?);
+    view_names.retain(|view_name| selects_all || names.iter().any(|name| name.eq_ignore_ascii_case(view_name)));
+    names.retain(|name| !view_names.contains(&name.to_ascii_lowercase()));
+    let (choices, mut version_number, mut failures, mut table_count) =
+        (options.get_choices(names.len())?, None, Vec::new(), 0);
+    if selects_all || !names.is_empty() {
+        let selection = TableSelection::Refresh { names, snapshot_id: options.snapshot_id, choices };
+        let added = connection.add_tables(&selection, options.timeout).await.context("cannot refresh tables")?;
+        if !added.tables.is_empty() || added.failures.is_empty() {
+            print_added_tables(&added);
+            version_number = Some(added.version_number);
+        }
+        (table_count, failures) = (added.tables.len() + added.failures.len(), added.failures);
+    }
+    let views = refresh_views(connection, &view_names, limits, (start_time, options.timeout)).await?;
+    views.version_number.or(version_number).into_iter().for_each(terminal::print_version);
+    for (name, cause) in failures.iter().chain(&views.failures) {
+        print_message(&format!("error: cannot refresh `{name}`: {cause}"));
+    }
+    ensure!(failures.is_empty(), "{} of {table_count} tables were left unchanged", failures.len());
+    ensure!(
+        views.failures.is_empty(),
+        "{} of {} materialized views were not completed",
+        views.failures.len(),
+        view_names.len()
+    );
     Ok(())
 }
 
@@ -257,5 +291,4 @@ fn print_added_tables(added: &AddedTables) {
     }
     let footers = format_count(added.read_footer_count as u64, "footer");
     print_message(&format!("read {footers} for dataset version {}", added.version_number));
-    terminal::print_version(added.version_number);
 }

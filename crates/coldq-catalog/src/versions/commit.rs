@@ -95,6 +95,7 @@ impl Catalog {
             return Err(CatalogError::CommitFailed { number, cause });
         }
         version.check_fields_are_known()?;
+        version.stored_partitions.retain(|name, _| version.materializations.contains_key(name));
         let first_retained_number = deadline.run_step(self.find_first_retained_number(base)).await?;
         version.first_retained_number = version.first_retained_number.max(first_retained_number);
         (version.number, version.format) = (number, FORMAT_VERSION);

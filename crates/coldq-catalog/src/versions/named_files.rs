@@ -32,7 +32,8 @@ impl FileList {
 
 /// Garbage collection keeps exactly the written files of these lists.
 fn iterate_file_lists(version: &DatasetVersion) -> impl Iterator<Item = FileList> {
-    version.tables.values().flat_map(|table| {
+    let view_tables = version.stored_partitions.values().filter_map(|stored| stored.table.as_ref());
+    version.tables.values().chain(view_tables).flat_map(|table| {
         let chunks = table.settings.state_names.iter().cloned().map(FileList::StateChunk);
         table.manifests.iter().cloned().map(FileList::Manifest).chain(chunks)
     })

@@ -47,6 +47,7 @@ fn copy_changes<T: Clone + PartialEq>(
 impl ReadSet {
     fn from_changes(old: &DatasetVersion, new: &DatasetVersion) -> Self {
         let names = iterate_changed_keys(&old.tables, &new.tables).chain(iterate_changed_keys(&old.views, &new.views));
+        let names = names.chain(iterate_changed_keys(&old.materializations, &new.materializations));
         Self {
             relation_names: names.map(|name| name.to_ascii_lowercase()).collect(),
             macro_names: iterate_changed_keys(&old.macros, &new.macros).cloned().collect(),
@@ -64,9 +65,11 @@ impl ReadSet {
         let find_definition = |old, new, names: &BTreeSet<String>| {
             iterate_changed_keys(old, new).find(|name| self.has_listing || names.contains(*name))
         };
+        let is_view_read = |name: &&String| self.has_listing || self.relation_names.contains(*name);
         let conflicts = [
             ("table", iterate_changed_keys(&old.tables, &new.tables).find(is_table_read)),
             ("view", find_definition(&old.views, &new.views, &self.relation_names)),
+            ("view", iterate_changed_keys(&old.materializations, &new.materializations).find(is_view_read)),
             ("macro", find_definition(&old.macros, &new.macros, &self.macro_names)),
         ];
         conflicts.into_iter().find_map(|(kind, name)| Some(format!("{kind} `{}`", name?)))
@@ -129,6 +132,7 @@ impl Catalog {
             futures::stream::iter(checks).buffer_unordered(CONCURRENT_RECORD_COUNT).try_collect::<()>().await?;
             copy_changes(&snapshot.tables, &edited.tables, &mut version.tables);
             copy_changes(&snapshot.views, &edited.views, &mut version.views);
+            copy_changes(&snapshot.materializations, &edited.materializations, &mut version.materializations);
             copy_changes(&snapshot.macros, &edited.macros, &mut version.macros);
             Ok(Some(version))
         };

@@ -66,6 +66,9 @@ impl Catalog {
             return Err(not_found());
         }
         let source = self.load_ancestor(std::future::ready(Ok(base.clone())), number).await?;
+        if source.materializations.contains_key(&name.to_ascii_lowercase()) {
+            return self.restore_view(base, &source, &name.to_ascii_lowercase()).await;
+        }
         let (name, table) =
             source.tables.iter().find(|(other, _)| other.eq_ignore_ascii_case(name)).ok_or_else(not_found)?;
         let table = self.pin_scan_list(table).await;

@@ -8,7 +8,8 @@ use prost::Message;
 
 use crate::manifests::manifest::ManifestStorage;
 use crate::{
-    CatalogError, ManifestRecord, Result, SnapshotRecord, TableColumn, TableFormat, TableRecord, TableSettings,
+    CatalogError, ManifestRecord, Result, SnapshotRecord, StoredPartitions, TableColumn, TableFormat, TableRecord,
+    TableSettings,
 };
 
 /// The stored value of a format is its index.
@@ -87,6 +88,17 @@ struct SnapshotMessage {
     deleted_row_count: u64,
 }
 
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct PartitionsMessage {
+    /// Postcard: the segments, and the hash for which they are complete.
+    #[prost(bytes = "bytes", tag = 1)]
+    fingerprints: Bytes,
+    #[prost(uint64, tag = 2)]
+    column_index: u64,
+    #[prost(message, optional, tag = 3)]
+    table: Option<TableMessage>,
+}
+
 fn encode_format<T: PartialEq>(formats: &[T], format: &T) -> u32 {
     formats.iter().position(|other| other == format).expect("every format is listed") as u32
 }
@@ -152,6 +164,23 @@ impl TableMessage {
             settings: self.settings.unwrap_or_default(),
             upgrade: upgrade.map_err(|error| CatalogError::CorruptRecord(error.to_string()))?.unwrap_or_default(),
         })
+    }
+}
+
+impl PartitionsMessage {
+    pub fn from_record(record: &StoredPartitions) -> Result<Self> {
+        let StoredPartitions { segments, complete_hash, column_index, table } = record;
+        Ok(Self {
+            fingerprints: postcard::to_stdvec(&(segments, complete_hash))?.into(),
+            column_index: *column_index as u64,
+            table: table.as_deref().map(TableMessage::from_record).transpose()?,
+        })
+    }
+
+    pub fn into_record(self) -> Result<StoredPartitions> {
+        let (segments, complete_hash) = postcard::from_bytes(&self.fingerprints)?;
+        let table = self.table.map(TableMessage::into_record).transpose()?.map(Into::into);
+        Ok(StoredPartitions { segments, complete_hash, column_index: self.column_index as usize, table })
     }
 }
 

@@ -8,7 +8,7 @@ use coldq_aws::{ObjectLocation, ObjectStore};
 use crate::versions::ancestry::Ancestry;
 use crate::versions::latest_version::ListingState;
 use crate::versions::version_format::FORMAT_VERSION;
-use crate::{CatalogError, Deadline, PrivateVersion, Result, TableRecord};
+use crate::{CatalogError, Deadline, Materialization, PrivateVersion, Result, StoredPartitions, TableRecord};
 
 pub(crate) const CONCURRENT_VERSION_COUNT: usize = 16;
 /// Every query reads the latest version's statement.
@@ -40,6 +40,10 @@ pub struct DatasetVersion {
     /// The defining statements, by name in lowercase.
     pub views: BTreeMap<String, String>,
     pub macros: BTreeMap<String, String>,
+    /// For those of `views` that are materialized.
+    pub materializations: BTreeMap<String, Materialization>,
+    /// For some of `materializations`. They change no answer, so transactions neither conflict with nor change them.
+    pub stored_partitions: BTreeMap<String, Arc<StoredPartitions>>,
 }
 
 /// Table names match without regard to case.

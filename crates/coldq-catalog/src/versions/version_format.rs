@@ -18,14 +18,16 @@ use prost::Message;
 use crate::encoding::{compress_bytes, decompress_bytes};
 use crate::versions::ancestry::{Ancestry, compute_record_hash};
 use crate::versions::latest_version::ListingState;
-use crate::versions::table_message::TableMessage;
-use crate::{Catalog, CatalogError, DatasetVersion, Result};
+use crate::versions::table_message::{PartitionsMessage, TableMessage};
+use crate::{Catalog, CatalogError, DatasetVersion, Materialization, Result};
 
 /// Covers version records and the manifests that they name.
 pub(super) const FORMAT_VERSION: u32 = 4;
 /// A table without a log may have deletion bitmaps, in its scan list or in the sources of its parts.
 const DELETION_FEATURE: &str = "deletion bitmaps";
-const KNOWN_FEATURES: [&str; 1] = [DELETION_FEATURE];
+/// A program without it would read such a view in the time zone and row order of a plain one.
+const MATERIALIZATION_FEATURE: &str = "materialized views";
+const KNOWN_FEATURES: [&str; 2] = [DELETION_FEATURE, MATERIALIZATION_FEATURE];
 
 #[derive(Message)]
 struct VersionMessage {
@@ -54,7 +56,6 @@ struct VersionMessage {
     dataset: Bytes,
 }
 
-/// Tag 6 is reserved for materialized views.
 #[derive(Message)]
 struct DatasetMessage {
     #[prost(btree_map = "string, message", tag = 1)]
@@ -67,8 +68,12 @@ struct DatasetMessage {
     first_retained_number: u64,
     #[prost(btree_map = "string, uint64", tag = 5)]
     listing_numbers: BTreeMap<String, u64>,
+    #[prost(btree_map = "string, message", tag = 6)]
+    materializations: BTreeMap<String, Materialization>,
     #[prost(btree_map = "uint64, uint64", tag = 7)]
     ambiguous_ranges: BTreeMap<u64, u64>,
+    #[prost(btree_map = "string, message", tag = 8)]
+    stored_partitions: BTreeMap<String, PartitionsMessage>,
 }
 
 impl From<prost::DecodeError> for CatalogError {
@@ -83,7 +88,13 @@ fn encode_message(message: &VersionMessage) -> Result<Bytes> {
 
 pub(super) fn encode_version(version: &DatasetVersion) -> Result<Bytes> {
     let tables = version.tables.iter().map(|(name, table)| Ok((name.clone(), TableMessage::from_record(table)?)));
+    let stored_partitions = version
+        .stored_partitions
+        .iter()
+        .map(|(name, stored)| Ok((name.clone(), PartitionsMessage::from_record(stored)?)));
     let dataset = DatasetMessage {
+        materializations: version.materializations.clone(),
+        stored_partitions: stored_partitions.collect::<Result<_>>()?,
         tables: tables.collect::<Result<_>>()?,
         views: version.views.clone(),
         macros: version.macros.clone(),
@@ -93,8 +104,12 @@ pub(super) fn encode_version(version: &DatasetVersion) -> Result<Bytes> {
     };
     let hashes = version.ancestry.ancestor_hashes.iter();
     let has_deletions = version.tables.values().any(|table| table.settings.has_deletions);
+    let features = [
+        has_deletions.then_some(DELETION_FEATURE),
+        (!version.materializations.is_empty()).then_some(MATERIALIZATION_FEATURE),
+    ];
     encode_message(&VersionMessage {
-        required_features: has_deletions.then(|| DELETION_FEATURE.to_owned()).into_iter().collect(),
+        required_features: features.into_iter().flatten().map(str::to_owned).collect(),
         number: version.number,
         created_unix_ms: version.created_unix_ms,
         nonce: rand::random(),
@@ -115,6 +130,8 @@ fn decode_current_format(record: &[u8]) -> Result<DatasetVersion> {
     let dataset = DatasetMessage::decode(message.dataset.clone())?;
     let has_unknown_fields = dataset.encoded_len() != message.dataset.len();
     let tables = dataset.tables.into_iter().map(|(name, table)| Ok((name, Arc::new(table.into_record()?))));
+    let stored_partitions =
+        dataset.stored_partitions.into_iter().map(|(name, stored)| Ok((name, Arc::new(stored.into_record()?))));
     let hashes = message.ancestor_hashes.into_iter().map(|(number, hash)| {
         let hash = hash.try_into().ok().filter(|_| number < message.number).map(u128::from_be_bytes);
         Ok((number, hash.ok_or_else(|| CatalogError::CorruptRecord(format!("ancestor {number} is invalid")))?))
@@ -135,6 +152,8 @@ fn decode_current_format(record: &[u8]) -> Result<DatasetVersion> {
         tables: tables.collect::<Result<_>>()?,
         views: dataset.views,
         macros: dataset.macros,
+        materializations: dataset.materializations,
+        stored_partitions: stored_partitions.collect::<Result<_>>()?,
     })
 }
 

@@ -3,6 +3,8 @@
 //! Invariant: a catalog reads and deletes only written files under its own root. Records store whole URLs, so each is
 //! moved to the current root when it is decoded.
 
+use std::sync::Arc;
+
 use coldq_aws::ObjectLocation;
 
 use crate::manifests::manifest::ManifestStorage;
@@ -17,7 +19,7 @@ fn is_hexadecimal(name: &str, length: usize) -> bool {
 }
 
 /// Splits a key or URL in any catalog's write directory into that directory's name and the rest.
-fn split_write_path(path: &str) -> Option<(&str, &str)> {
+pub(crate) fn split_write_path(path: &str) -> Option<(&str, &str)> {
     let (_, path) = path.rsplit_once(WRITES_PATH).filter(|(root, _)| root.is_empty() || root.ends_with('/'))?;
     let (name, rest) = path.split_once('/')?;
     is_hexadecimal(name, RANDOM_NAME_LENGTH).then_some((name, rest))
@@ -66,7 +68,9 @@ impl Catalog {
 
     /// Makes a decoded version refer to the manifests and the written files under this catalog's root.
     pub(crate) fn relocate_version(&self, mut version: DatasetVersion) -> DatasetVersion {
-        for table in version.tables.values_mut().map(std::sync::Arc::make_mut) {
+        let view_tables =
+            version.stored_partitions.values_mut().filter_map(|stored| Arc::make_mut(stored).table.as_mut());
+        for table in version.tables.values_mut().chain(view_tables).map(Arc::make_mut) {
             let legacy = table.describe_legacy_manifests();
             for manifest in &mut table.manifests {
                 manifest.legacy.clone_from(&legacy);

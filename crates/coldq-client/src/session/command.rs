@@ -23,11 +23,15 @@ pub(crate) enum ObjectKind {
     Macro,
     Table,
     View,
+    MaterializedView,
 }
 
 impl std::fmt::Display for ObjectKind {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&format!("{self:?}").to_lowercase())
+        match self {
+            Self::MaterializedView => formatter.write_str("materialized view"),
+            _ => formatter.write_str(&format!("{self:?}").to_lowercase()),
+        }
     }
 }
 
@@ -51,6 +55,8 @@ pub(crate) struct Definition {
     pub sql: String,
     /// The name and value of the parameter that holds an evaluated variable.
     pub parameter: Option<(String, ScalarValue)>,
+    /// Set for a materialized view, whose `sql` is that of a plain one.
+    pub partition_column: Option<String>,
 }
 
 #[derive(Debug)]
@@ -95,6 +101,7 @@ pub(crate) enum Command {
     Insert(TableName, Insert),
     Delete(Delete),
     CopyTo(CopyTo),
+    Refresh(TableName),
 }
 
 impl Command {
@@ -113,6 +120,7 @@ impl Command {
                 is_temporary: Some(true),
                 sql: parser.get_remaining_text(),
                 parameter: None,
+                partition_column: None,
             }))
         } else if ["set", "install", "load"].iter().any(|word| parser.accept_words(word)) {
             Ok(Self::Setting)
@@ -128,6 +136,10 @@ impl Command {
             parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing, requires_table_macro })
         } else if parser.accept_words("insert") {
             parser.parse_insert()
+        } else if parser.accept_words("refresh") {
+            parser.expect_words("materialized view")?;
+            let name = TableName::from_parts(&parser.parse_path()?);
+            parser.expect_end().map(|()| Self::Refresh(name))
         } else if parser.accept_words("copy") {
             parser.parse_copy().map(Self::CopyTo)
         } else if let Some(with_clause) = parser.accept_delete() {
@@ -147,6 +159,18 @@ pub(super) fn is_table_macro(sql: &str) -> bool {
         depth == 0 && next.token == Token::RParen
     });
     closing_index.is_some_and(|index| CommandParser { sql, tokens: &tokens[index + 1..] }.accept_words("as table"))
+}
+
+/// Returns the `CREATE MATERIALIZED VIEW` statement of the stored `sql`.
+pub fn format_materialized_view(sql: &str, partition_column: &str) -> String {
+    let tokens = scan_tokens(sql).0;
+    let query_token = tokens.iter().find(|next| next.token.to_string() == "AS");
+    let (head, query) = sql.split_at(query_token.map_or(0, |next| next.byte_offset));
+    format!(
+        "{}PARTITION BY {} {query}",
+        head.replacen("TEMP view", "MATERIALIZED VIEW", 1),
+        quote_name(partition_column)
+    )
 }
 
 struct CommandParser<'a> {
@@ -232,10 +256,17 @@ impl CommandParser<'_> {
     }
 
     fn parse_kind(&mut self) -> Result<ObjectKind> {
-        use ObjectKind::{Macro, Table, View};
-        let kinds = [("table", Table), ("view", View), ("macro table", Macro), ("macro", Macro), ("function", Macro)];
+        use ObjectKind::{Macro, MaterializedView, Table, View};
+        let kinds = [
+            ("table", Table),
+            ("view", View),
+            ("materialized view", MaterializedView),
+            ("macro table", Macro),
+            ("macro", Macro),
+            ("function", Macro),
+        ];
         let kind = kinds.into_iter().find(|(words, _)| self.accept_words(words));
-        Ok(kind.ok_or_else(|| self.create_error("TABLE, VIEW or MACRO"))?.1)
+        Ok(kind.ok_or_else(|| self.create_error("TABLE, VIEW, MATERIALIZED VIEW or MACRO"))?.1)
     }
 
     fn accept_transaction_command(&mut self) -> Option<Command> {
@@ -265,13 +296,32 @@ impl CommandParser<'_> {
             on_conflict = ConflictAction::Skip;
         }
         let name = self.parse_new_name(kind, is_temporary == Some(true))?;
+        let mut partition_column = None;
         let sql = match kind {
+            ObjectKind::MaterializedView if is_temporary == Some(true) => {
+                return Err(ClientError::Planning(
+                    "a materialized view cannot be temporary; use CREATE TEMP TABLE".into(),
+                ));
+            }
+            ObjectKind::MaterializedView => {
+                let has_columns = self.tokens.first().is_some_and(|next| next.token == Token::LParen);
+                let columns = has_columns.then(|| self.parse_names()).transpose()?;
+                let columns =
+                    columns.map(|names| format!("({}) ", names.iter().map(|name| quote_name(name)).join(", ")));
+                self.expect_words("partition by")?;
+                let names = self.parse_names()?.into_iter().exactly_one();
+                partition_column =
+                    Some(names.map_err(|_| ClientError::Planning("PARTITION BY takes one column".into()))?);
+                self.expect_words("as")?;
+                let query = self.get_remaining_text();
+                format!("CREATE TEMP view {} {}AS {}", quote_name(&name), columns.unwrap_or_default(), query.trim_end())
+            }
             ObjectKind::Table if self.accept_words("as") => self.get_remaining_text(),
             ObjectKind::Table if self.accept_words("(") => self.parse_column_list()?,
             ObjectKind::Table => return Err(self.create_error("a list of columns, or `AS` and a query")),
             _ => format!("CREATE TEMP {kind} {} {}", quote_name(&name), self.get_remaining_text().trim_end()),
         };
-        Ok(Definition { kind, name, on_conflict, is_temporary, sql, parameter: None })
+        Ok(Definition { kind, name, on_conflict, is_temporary, sql, parameter: None, partition_column })
     }
 
     /// Returns the text of a column's type. The SQL front end checks it.

@@ -3,6 +3,7 @@
 pub(crate) mod command;
 pub(crate) mod description;
 mod macros;
+mod materialized_views;
 mod shared;
 mod temporary;
 pub(crate) mod text;
@@ -475,6 +476,7 @@ impl Session {
             }
             Command::Delete(delete) => context.delete_rows(&delete).await?,
             Command::CopyTo(copy) => context.copy_rows(copy).await?,
+            Command::Refresh(name) => context.refresh_view(&name.shared_name).await?,
         };
         if is_transactional && context.connection.transaction.is_some() {
             (change.dataset_version, change.is_pending) = (None, true);
@@ -524,6 +526,9 @@ impl Session {
         let has_reader = !(self.has_one_text && outlasts_text);
         match definition.is_temporary.unwrap_or(kind == ObjectKind::Macro && has_reader) {
             false if kind == ObjectKind::Table => return context.create_table(&definition).await,
+            false if let Some(column) = &definition.partition_column => {
+                return context.create_materialized_view(&definition, column).await;
+            }
             false => return context.create_shared_definition(&definition).await,
             true if !has_reader => {
                 let message =

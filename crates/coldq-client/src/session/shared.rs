@@ -13,6 +13,7 @@ impl ObjectKind {
         let key = name.to_ascii_lowercase();
         let actual_kind = match self {
             Self::Macro => return Ok(version.macros.contains_key(&key)),
+            _ if version.materializations.contains_key(&key) => Self::MaterializedView,
             _ if version.views.contains_key(&key) => Self::View,
             _ if version.find_table(name).is_some() => Self::Table,
             _ => return Ok(false),
@@ -72,7 +73,10 @@ impl StatementContext<'_> {
                 return if may_be_missing { Ok(None) } else { Err(ClientError::Planning(describe_absence())) };
             }
             match kind {
-                ObjectKind::View => drop(version.views.remove(&name.to_ascii_lowercase())),
+                ObjectKind::View | ObjectKind::MaterializedView => {
+                    version.views.remove(&name.to_ascii_lowercase());
+                    version.materializations.remove(&name.to_ascii_lowercase());
+                }
                 ObjectKind::Macro => {
                     let (key, entry) = version.macros.remove_entry(&name.to_ascii_lowercase()).expect("it was found");
                     let rest = remove_macro(&entry, drops_table_macro(&entry, requires_table_macro));

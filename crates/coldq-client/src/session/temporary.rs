@@ -138,7 +138,7 @@ impl TemporaryDefinitions {
             let statements = match kind {
                 ObjectKind::Variable => &mut session.variables,
                 ObjectKind::Macro => &mut session.macros,
-                ObjectKind::Table | ObjectKind::View => &mut session.relations,
+                ObjectKind::Table | ObjectKind::View | ObjectKind::MaterializedView => &mut session.relations,
             };
             let key = name.to_ascii_lowercase();
             let entry = if *kind == ObjectKind::Macro { replace_macro(statements.get(&key), sql) } else { sql.clone() };

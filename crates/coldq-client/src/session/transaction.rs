@@ -76,6 +76,11 @@ impl Transaction {
             Command::CopyTo(_) => {
                 return create_refusal("COPY cannot run in a transaction, because ROLLBACK could not undo it");
             }
+            Command::Refresh(_) => {
+                return create_refusal(
+                    "REFRESH cannot run in a transaction; the view has the transaction's rows without it",
+                );
+            }
             Command::Query | Command::Setting => return Ok(()),
             Command::Create(definition) if definition.is_temporary == Some(true) => return Ok(()),
             Command::Create(definition) => (definition.kind, &definition.name),

@@ -14,6 +14,7 @@ mod part_commits;
 mod staging;
 mod step_window;
 mod table;
+mod view_refresh;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,6 +36,7 @@ use itertools::Itertools;
 pub use self::optimize::{OptimizeStep, TableOptimizer, WrittenStep};
 pub(crate) use self::outcome::PendingWrite;
 use self::outcome::describe_failure;
+pub use self::view_refresh::{ViewRefresher, order_materialized_views};
 use crate::report::QueryCost;
 use crate::{
     Change, ClientError, Connection, PreparedStatement, QueryResult, QueryWatcher, Result, format_bytes, format_count,

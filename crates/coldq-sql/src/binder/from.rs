@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coldq_functions::row_order::VirtualColumn;
 use coldq_functions::types::{has_interval, normalize_type};
 use datafusion::catalog::TableProvider;
-use datafusion::common::{JoinType, Result, TableReference, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion::common::{Column, JoinType, Result, TableReference, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, Operator, cast};
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, JoinConstraint, JoinOperator, TableFactor};
@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::function_call::split_function_name;
 use super::random::{define_random_columns, inline_random_columns, reads_random_column};
 use super::row_order::RowOrder;
-use super::scope::{Scope, find_column};
+use super::scope::{REFUSED_COLUMN, Scope, find_column};
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::file_tables::FileTable;
 use crate::overloads::Typed;
@@ -225,6 +225,11 @@ impl Binder<'_> {
                 if virtual_column == VirtualColumn::Position {
                     order = RowOrder::from_values([value.clone()]);
                 }
+                // Other files than a partition's own decide these values, and so does the catalog's URL.
+                let value = match self.resolver.is_in_materialized_view() {
+                    true => Typed::from_column(Column::from_name(REFUSED_COLUMN), value.data_type),
+                    false => value,
+                };
                 virtual_columns.push(ScopeColumn::new(virtual_column.get_sql_name(), value));
                 continue;
             }

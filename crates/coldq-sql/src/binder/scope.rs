@@ -250,6 +250,9 @@ pub(super) fn find_column<'c>(
     }
 }
 
+/// The value of each virtual column in a materialized view.
+pub(super) const REFUSED_COLUMN: &str = "#refused";
+
 /// Returns the stored column `name`, or else the virtual one.
 fn find_value(columns: &[ScopeColumn], table_name: Option<&str>, name: &str) -> Result<Option<Typed>> {
     if let Some(column) = find_column(columns, table_name, name)? {
@@ -261,7 +264,12 @@ fn find_value(columns: &[ScopeColumn], table_name: Option<&str>, name: &str) -> 
             .iter()
             .map(|column| ScopeColumn { table_name: first.table_name.clone(), ..column.clone() })
     });
-    Ok(find_column(&virtual_columns.collect_vec(), table_name, name)?.map(|column| column.value.clone()))
+    match find_column(&virtual_columns.collect_vec(), table_name, name)?.map(|column| column.value.clone()) {
+        Some(value) if value.expr.try_as_col().is_some_and(|column| column.name == REFUSED_COLUMN) => {
+            plan_err!("a materialized view cannot depend on the virtual column `{name}`")
+        }
+        value => Ok(value),
+    }
 }
 
 /// Returns `value` as a subquery sees it.

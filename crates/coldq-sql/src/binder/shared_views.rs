@@ -4,6 +4,7 @@ use datafusion::common::Result;
 use datafusion::sql::sqlparser::ast;
 
 use super::{Binder, Relation};
+use crate::definitions::TemporaryTable;
 
 impl Binder<'_> {
     pub(super) fn bind_after_definitions(&mut self, query: &ast::Query) -> Result<Relation> {
@@ -33,18 +34,22 @@ impl Binder<'_> {
         let (tables, definitions) = (self.tables, self.definitions);
         if let Some(shared) = definitions.shared.as_deref() {
             (self.tables, self.definitions) = (&self.options.shared.tables, shared);
-            for view in &shared.tables {
-                let bound_count = self.common_tables.len();
-                let Err(error) = self.bind_definition(view, query) else { continue };
-                if self.pivot_value_query.is_some() {
-                    return Err(error);
-                }
-                self.view_errors.push((view.alias.name.value.clone(), error.find_root().message().into_owned()));
-                self.common_tables.truncate(bound_count);
-                (self.expansion_depth, self.outer_scopes) = (0, Vec::new());
-            }
+            shared.tables.iter().try_for_each(|view| self.bind_shared_view(view, query))?;
             (self.tables, self.definitions) = (tables, definitions);
         }
         definitions.tables.iter().try_for_each(|table| self.bind_definition(table, query))
+    }
+
+    /// An error in `view` is kept for the queries that read it.
+    pub(super) fn bind_shared_view(&mut self, view: &TemporaryTable, query: &ast::Query) -> Result<()> {
+        let bound_count = self.common_tables.len();
+        let Err(error) = self.bind_definition(view, query) else { return Ok(()) };
+        if self.pivot_value_query.is_some() {
+            return Err(error);
+        }
+        self.view_errors.push((view.alias.name.value.clone(), error.find_root().message().into_owned()));
+        self.common_tables.truncate(bound_count);
+        (self.expansion_depth, self.outer_scopes) = (0, Vec::new());
+        Ok(())
     }
 }

@@ -204,7 +204,7 @@ impl Binder<'_> {
     }
 
     /// Returns a plan that reads a new table with the rows of `body`.
-    fn add_shared_table(&mut self, name: &str, body: LogicalPlan) -> Result<LogicalPlan> {
+    pub(super) fn add_shared_table(&mut self, name: &str, body: LogicalPlan) -> Result<LogicalPlan> {
         let id = MaterializedCteId::next();
         let scan = MaterializedCteScan::new(id, name, Arc::clone(body.schema()));
         let rows = LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan));

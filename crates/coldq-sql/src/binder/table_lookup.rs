@@ -47,7 +47,10 @@ impl Binder<'_> {
             .chain(scalar_macros.clone().map(|body| 2 * count_references(body, name)))
             .sum();
         let previous_id = MaterializedCteId::next();
-        let mut relation = self.bind_query(&table.query)?;
+        let mut relation = match self.options.shared.materialized_views.get(name).filter(|_| definitions.is_shared) {
+            Some(view) => self.bind_materialized_view(name, view)?,
+            None => self.bind_query(&table.query)?,
+        };
         if !table.is_view && (readers.into_iter().any(reads_row_id) || scalar_macros.into_iter().any(reads_row_id)) {
             relation = self.append_row_id(relation)?;
         }

@@ -35,11 +35,15 @@ pub(crate) use typed::Typed;
 pub(crate) struct Resolver {
     /// The canonical name of the session's time zone.
     pub time_zone: &'static str,
-    /// The value of `now()`.
-    pub now_microseconds: i64,
+    /// The value of `now()`. It is `None` in a materialized view.
+    pub now_microseconds: Option<i64>,
 }
 
 impl Resolver {
+    pub fn is_in_materialized_view(&self) -> bool {
+        self.now_microseconds.is_none()
+    }
+
     /// Resolves a call of the scalar function `name`, which is in lowercase.
     pub fn call_function(&self, name: &str, arguments: &[Typed]) -> Result<Typed> {
         let families = [

@@ -7,7 +7,7 @@ use coldq_functions::types::{
     get_ticks_per_second, is_integer, is_zoned,
 };
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, plan_err};
 
 use super::conversion::{drop_nanoseconds, shift_to_local, shift_to_utc};
 use super::{Arithmetic, Resolver, Typed};
@@ -15,7 +15,10 @@ use super::{Arithmetic, Resolver, Typed};
 impl Resolver {
     pub(super) fn call_time_function(&self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
         let session_zone = Typed::from_text(self.time_zone);
-        let now = Typed::from_value(ScalarValue::TimestampMicrosecond(Some(self.now_microseconds), Some(UTC.into())));
+        let get_now = || match self.now_microseconds {
+            None => plan_err!("a materialized view cannot depend on the current time, which `{name}` reads"),
+            now => Ok(Typed::from_value(ScalarValue::TimestampMicrosecond(now, Some(UTC.into())))),
+        };
         let zoned_type = create_zoned_type(TimeUnit::Microsecond);
         let make_timestamp = |fields: &[Typed]| {
             let cast_field = |(index, field)| self.coerce(field, if index == 5 { &DOUBLE } else { &BIGINT });
@@ -23,11 +26,13 @@ impl Resolver {
             Typed::call_kernel("make_timestamp", fields, TIMESTAMP)
         };
         Ok(Some(match (name, arguments) {
-            ("now" | "current_timestamp" | "get_current_timestamp" | "transaction_timestamp", []) => now,
-            ("today" | "current_date", []) => self.cast(&now, &DATE)?,
-            ("localtimestamp" | "current_localtimestamp", []) => self.cast(&now, &TIMESTAMP)?,
-            ("localtime" | "current_localtime", []) => self.cast(&now, &TIME)?,
-            ("ago", [interval]) => self.calculate(&now, Arithmetic::Subtract, &self.coerce(interval, &INTERVAL)?)?,
+            ("now" | "current_timestamp" | "get_current_timestamp" | "transaction_timestamp", []) => get_now()?,
+            ("today" | "current_date", []) => self.cast(&get_now()?, &DATE)?,
+            ("localtimestamp" | "current_localtimestamp", []) => self.cast(&get_now()?, &TIMESTAMP)?,
+            ("localtime" | "current_localtime", []) => self.cast(&get_now()?, &TIME)?,
+            ("ago", [interval]) => {
+                self.calculate(&get_now()?, Arithmetic::Subtract, &self.coerce(interval, &INTERVAL)?)?
+            }
             ("date", [value]) => self.cast(value, &DATE)?,
             ("date_add", [time, interval]) => self.calculate(time, Arithmetic::Add, interval)?,
             ("timezone", [zone, time]) => self.convert_time_zone(time, zone)?,
@@ -74,7 +79,9 @@ impl Resolver {
                 };
                 convert_time(end, start)?.apply("age", [convert_time(start, end)?], INTERVAL)?
             }
-            ("age", [start]) => self.call_function("age", &[self.cast(&now, &DATE)?, self.infer_timestamp(start)?])?,
+            ("age", [start]) => {
+                self.call_function("age", &[self.cast(&get_now()?, &DATE)?, self.infer_timestamp(start)?])?
+            }
             ("#infer_timestamp", [time]) => self.infer_timestamp(time)?,
             ("strftime", [format, time]) if time.data_type.is_temporal() => self.format_time(time, format)?,
             ("strftime", [time, format]) => self.format_time(time, format)?,

@@ -13,7 +13,7 @@ use crate::{DataFile, Result, TableColumn};
 
 /// Raise it when a fix changes the values that a scan gives. A refresh then drops the parts of earlier revisions, and
 /// reads the footers of their sources again.
-const READER_REVISION: u32 = 1;
+pub(crate) const READER_REVISION: u32 = 1;
 
 /// Everything apart from a file itself that decides the values that it gives a column.
 #[derive(Debug, Clone, PartialEq, Eq)]

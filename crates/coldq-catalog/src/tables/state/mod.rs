@@ -25,7 +25,7 @@ use std::collections::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::interpretation::ColumnInterpretation;
+pub(crate) use self::interpretation::{ColumnInterpretation, READER_REVISION};
 pub use self::promotion::PartSelection;
 pub use self::refresh::{MissingFiles, RefreshChoices};
 pub(crate) use self::refresh::{WrittenChanges, mark_hugeints};

@@ -1,0 +1,1 @@
+"""Checks that each materialized view equals its query at every version, under random writes, maintenance and faults."""

@@ -1,0 +1,163 @@
+//! Decides which partitions of a view are stored for the present inputs.
+//!
+//! A partition is a value of the partition column, as a number. Statistics give each input file a range of them, so the
+//! ends of those ranges cut the numbers into spans whose partitions all have the same inputs.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::fingerprints::hash_file;
+use super::{InputFiles, Segment, StoredPartitions, ViewContext};
+use crate::Result;
+
+pub type PartitionRange = Range<i128>;
+
+/// The numbers of all values. That of a date is its distance in days from 1970.
+pub const VALUE_RANGE: PartitionRange = i64::MIN as i128..NULL_VALUE;
+/// The number of the partition of NULL, which is last.
+pub const NULL_VALUE: i128 = i64::MAX as i128 + 1;
+
+/// Takes dates or signed integers.
+pub fn read_partition_values(values: &ArrayRef) -> Result<Vec<Option<i128>>> {
+    Ok(cast(values, &DataType::Int64)?.as_primitive::<Int64Type>().iter().map(|value| value.map(i128::from)).collect())
+}
+
+#[derive(Debug, Clone)]
+struct Span {
+    range: PartitionRange,
+    /// `None` if no file may have these partitions, so that they are empty.
+    fingerprint: Option<u128>,
+    stored_fingerprint: Option<u128>,
+    /// The rows of the input files whose ranges start here.
+    row_count: u64,
+}
+
+impl Span {
+    fn is_valid(&self) -> bool {
+        self.fingerprint == self.stored_fingerprint
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct PartitionStates {
+    /// Ascending. Each has a present or a stored fingerprint.
+    spans: Vec<Span>,
+    records_hash: u128,
+}
+
+impl PartitionStates {
+    /// Needs no file lists, but only succeeds if no partition is missing.
+    pub fn from_complete(stored: &StoredPartitions, context: &ViewContext) -> Option<Self> {
+        let create_span = |Segment { range, fingerprint }: &Segment| Span {
+            range: range.clone(),
+            fingerprint: Some(*fingerprint),
+            stored_fingerprint: Some(*fingerprint),
+            row_count: 0,
+        };
+        let records_hash = context.hash_records();
+        (stored.complete_hash == Some(records_hash))
+            .then(|| Self { spans: stored.segments.iter().map(create_span).collect(), records_hash })
+    }
+
+    /// `inputs` has an entry for each scan of the view's query.
+    pub fn new(stored: &StoredPartitions, context: &ViewContext, inputs: &[InputFiles]) -> Self {
+        let file_ranges = inputs.iter().flat_map(|input| &input.files).flat_map(|(_, ranges)| ranges.iter().flatten());
+        let ranges = file_ranges.chain(stored.segments.iter().map(|segment| &segment.range));
+        let ends = ranges.flat_map(|range| [range.start, range.end]).sorted_unstable().dedup().collect_vec();
+        let find_spans = |range: &PartitionRange| {
+            ends.partition_point(|&end| end < range.start)..ends.partition_point(|&end| end < range.end)
+        };
+        let create_span =
+            |(&start, &end)| Span { range: start..end, fingerprint: None, stored_fingerprint: None, row_count: 0 };
+        let mut spans = ends.iter().tuple_windows().map(create_span).collect_vec();
+        let combine = |left: u128, right: u128| xxh3_128([left, right].map(u128::to_le_bytes).as_flattened());
+        let mut shared_hash = context.hash_definitions();
+        for (input_index, InputFiles { table, files }) in (0..).zip(inputs) {
+            for (file, ranges) in files.iter().filter(|(file, _)| file.row_count > 0) {
+                let file_hash = combine(input_index, hash_file(table, file));
+                if ranges.is_none() {
+                    shared_hash = combine(shared_hash, file_hash);
+                }
+                for range in ranges.iter().flatten() {
+                    let covered_spans = &mut spans[find_spans(range)];
+                    covered_spans[0].row_count += file.row_count;
+                    for span in covered_spans {
+                        span.fingerprint = Some(combine(span.fingerprint.unwrap_or_default(), file_hash));
+                    }
+                }
+            }
+        }
+        for span in &mut spans {
+            span.fingerprint = span.fingerprint.map(|hash| combine(shared_hash, hash));
+        }
+        for Segment { range, fingerprint } in &stored.segments {
+            spans[find_spans(range)].iter_mut().for_each(|span| span.stored_fingerprint = Some(*fingerprint));
+        }
+        spans.retain(|span| span.fingerprint.or(span.stored_fingerprint).is_some());
+        Self { spans, records_hash: context.hash_records() }
+    }
+
+    fn iterate_invalid_runs(&self) -> impl Iterator<Item = &[Span]> {
+        self.spans.split(Span::is_valid).filter(|run| !run.is_empty())
+    }
+
+    /// Returns ascending ranges with each partition whose stored rows may differ from the query's, and no valid one.
+    pub fn list_invalid_ranges(&self) -> Vec<PartitionRange> {
+        self.iterate_invalid_runs().map(|run| run[0].range.start..run[run.len() - 1].range.end).collect()
+    }
+
+    /// Like [`Self::list_invalid_ranges`], without the partitions that are stored but have no input any more.
+    pub fn list_missing_ranges(&self) -> Vec<PartitionRange> {
+        self.iterate_invalid_runs().filter_map(|run| enclose_spans(run.iter())).collect()
+    }
+
+    pub fn has_valid_partition(&self) -> bool {
+        self.spans.iter().any(Span::is_valid)
+    }
+
+    pub(super) fn is_valid(&self, value: i128) -> bool {
+        let span = self.spans.get(self.spans.partition_point(|span| span.range.end <= value));
+        span.is_some_and(|span| span.range.contains(&value) && span.is_valid())
+    }
+
+    /// Returns the first missing partitions from `start` on that no valid one separates. Their input has at most
+    /// `max_row_count` rows, unless the first files have more.
+    pub fn choose_step(&self, start: i128, max_row_count: u64) -> Option<PartitionRange> {
+        let choose_spans = |run: &[Span]| {
+            let mut row_count = 0;
+            enclose_spans(run.iter().filter(|span| span.range.end > start).take_while(|span| {
+                let is_first = row_count == 0;
+                row_count += span.row_count;
+                is_first || span.row_count == 0 || row_count <= max_row_count
+            }))
+        };
+        self.iterate_invalid_runs().find_map(choose_spans)
+    }
+
+    /// Returns the record of the valid partitions and those in `computed_range`, without its table.
+    pub(super) fn describe_partitions(&self, computed_range: &PartitionRange) -> StoredPartitions {
+        let is_stored = |span: &&Span| span.is_valid() || computed_range.contains(&span.range.start);
+        let segments = (self.spans.iter().filter(is_stored))
+            .filter_map(|span| Some(Segment { range: span.range.clone(), fingerprint: span.fingerprint? }))
+            .coalesce(|left, right| {
+                match left.range.end == right.range.start && left.fingerprint == right.fingerprint {
+                    true => Ok(Segment { range: left.range.start..right.range.end, ..left }),
+                    false => Err((left, right)),
+                }
+            });
+        let is_complete = self.spans.iter().all(|span| is_stored(&span) || span.fingerprint.is_none());
+        let complete_hash = is_complete.then_some(self.records_hash);
+        StoredPartitions { segments: segments.collect(), complete_hash, ..StoredPartitions::default() }
+    }
+}
+
+/// Returns the range from the first to the last of the `spans` that have inputs.
+fn enclose_spans<'a>(spans: impl Iterator<Item = &'a Span>) -> Option<PartitionRange> {
+    let ranges = spans.filter(|span| span.fingerprint.is_some()).map(|span| span.range.clone());
+    ranges.reduce(|first, last| first.start..last.end)
+}

@@ -1,0 +1,74 @@
+//! `CREATE MATERIALIZED VIEW` and `REFRESH MATERIALIZED VIEW`.
+
+use coldq_catalog::{DatasetVersion, Materialization, VALUE_RANGE};
+use coldq_functions::kernels::calendar::Zone;
+use itertools::Itertools;
+
+use super::StatementContext;
+use super::command::{Definition, ObjectKind};
+use crate::{Change, QueryOptions, Result, ViewRefresher};
+
+impl StatementContext<'_> {
+    /// Stores no partition. Those of a replaced view stay, and are valid if its definition is the same.
+    pub(super) async fn create_materialized_view(
+        &self,
+        definition: &Definition,
+        partition_column: &str,
+    ) -> Result<Change> {
+        let (catalog, Definition { kind, name, sql, .. }) = (self.get_catalog(), definition);
+        definition.refuse_parameters()?;
+        let (key, time_zone) = (&name.to_ascii_lowercase(), Zone::parse(&self.options.sql.time_zone)?.get_name());
+        let materialization =
+            &Materialization { partition_column: partition_column.to_owned(), time_zone: time_zone.to_owned() };
+        let whole_inputs = &parking_lot::Mutex::new(String::new());
+        let edit_version = |mut version: DatasetVersion| async move {
+            if definition.resolve_conflict(kind.find_in(&version, name)?)?.is_some() {
+                return Ok(None);
+            }
+            version.views.insert(key.clone(), sql.clone());
+            version.materializations.insert(key.clone(), materialization.clone());
+            let state = self.connection.inspect_view(&version, key).await?;
+            // This refuses what no refresh could store. No row has the partition, so no file is planned.
+            let range = VALUE_RANGE.start..VALUE_RANGE.start + 1;
+            self.connection.plan_partitions(&version, (key, &state), range, &self.options, self.watcher).await?;
+            *whole_inputs.lock() = state.list_whole_inputs().iter().map(|name| format!("`{name}`")).join(" or ");
+            Result::Ok(Some(version))
+        };
+        let Some(number) = catalog.update_version(catalog.load_version(None).await?, edit_version).await? else {
+            return Ok(definition.resolve_conflict(true)?.unwrap_or_default());
+        };
+        let mut description = format!("created {kind} `{name}`, whose partitions a refresh stores");
+        if let names = whole_inputs.lock()
+            && !names.is_empty()
+        {
+            description +=
+                &format!("; any change of {names} invalidates all, since no join matches it by `{partition_column}`");
+        }
+        Ok(Change::new(description).with_dataset_version(number))
+    }
+
+    /// The statement's timeout and cost limit cover all steps.
+    pub(super) async fn refresh_view(&self, name: &str) -> Result<Change> {
+        ObjectKind::MaterializedView.find_in(&self.get_catalog().load_version(None).await?, name)?;
+        let mut refresher = ViewRefresher {
+            connection: &self.connection,
+            options: QueryOptions { dataset_version: None, ..self.options.clone() },
+            remaining_dollars: self.options.max_cost_dollars,
+            watcher: self.watcher,
+        };
+        let total = parking_lot::Mutex::new(Change { row_count: Some(0), ..Change::default() });
+        let add_step = |step: &Change| {
+            let mut total = total.lock();
+            total.row_count = total.row_count.zip(step.row_count).map(|(earlier, later)| earlier + later);
+            match (&mut total.result, &step.result) {
+                (Some(earlier), Some(later)) => earlier.report.append_query(&later.report),
+                (earlier, later) => earlier.clone_from(later),
+            }
+        };
+        let number = refresher.refresh_view(name, add_step).await?;
+        let total = total.into_inner();
+        let description =
+            format!("wrote {} to view `{name}`", crate::format_count(total.row_count.unwrap_or(0), "row"));
+        Ok(Change { description, ..total }.with_dataset_version(number))
+    }
+}

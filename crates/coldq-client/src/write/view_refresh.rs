@@ -1,0 +1,166 @@
+//! Stores the missing partitions of a materialized view.
+//!
+//! Each step plans on the latest version, runs one query and commits. A later refresh skips what is stored, so it
+//! continues one that was interrupted. No step changes an answer.
+
+use std::time::Instant;
+
+use coldq_catalog::{ComputedPartitions, DatasetVersion, PartitionRange, StoredPartitions, VALUE_RANGE};
+use coldq_encoding::get_storage_schema;
+use coldq_sql::MaterializedView;
+use coldq_write::FileSink;
+use itertools::Itertools;
+
+use super::label_query;
+use crate::materialized_views::ViewState;
+use crate::session::text::quote_name;
+use crate::stored_order::preserve_row_order;
+use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
+
+/// An ASOF join of this many rows costs a tenth of the default limit.
+const MAX_STEP_ROW_COUNT: u64 = 5_000_000_000;
+
+pub struct ViewRefresher<'a> {
+    pub connection: &'a Connection,
+    /// The cost limit applies to each step, and so does the timeout unless `start_time` is set.
+    pub options: QueryOptions,
+    /// What all further steps together may cost.
+    pub remaining_dollars: f64,
+    pub watcher: &'a QueryWatcher,
+}
+
+/// Returns the materialized views of `version`, each after those that it reads.
+pub fn order_materialized_views(version: &DatasetVersion) -> Vec<String> {
+    let views = MaterializedView::select_views(version, &version.materializations.keys().cloned().collect());
+    views.into_iter().sorted_by_key(|(_, view)| view.get_input_names().len()).map(|(name, _)| name).collect()
+}
+
+impl Connection {
+    /// Plans the query that writes the partitions in `range` of view `name`. It sees nothing of the session but `options`.
+    pub(crate) async fn plan_partitions(
+        &self,
+        version: &DatasetVersion,
+        (name, state): (&str, &ViewState),
+        range: PartitionRange,
+        options: &QueryOptions,
+        watcher: &QueryWatcher,
+    ) -> Result<(PreparedStatement, FileSink)> {
+        let (materialization, label) = (&version.materializations[name], state.format_partitions(&range));
+        let mut options = preserve_row_order(&QueryOptions {
+            sql: Default::default(),
+            local_tables: Vec::new(),
+            preserves_insertion_order: true,
+            computed_partitions: Some((name.to_owned(), range)),
+            ..options.clone()
+        });
+        options.sql.time_zone.clone_from(&materialization.time_zone);
+        let column_name = &materialization.partition_column;
+        let sink = FileSink { partition_columns: vec![column_name.clone()], ..self.create_file_sink() };
+        let query = format!("FROM {} ORDER BY {}", quote_name(name), quote_name(column_name));
+        let sql = label_query(&format!("refresh the partitions {label}"), &query);
+        Ok((self.prepare_query(&sql, &options, Some(version), Some(&sink), watcher).await?, sink))
+    }
+}
+
+impl ViewRefresher<'_> {
+    /// Passes each step that has stored rows to `report_step`. Returns the last version that it committed or read.
+    pub async fn refresh_view(&mut self, name: &str, report_step: impl Fn(&Change)) -> Result<u64> {
+        let name = &name.to_ascii_lowercase();
+        // Partitions before this one are not visited again, so that concurrent writers cannot prolong the refresh.
+        let (mut start, mut is_repaired) = (VALUE_RANGE.start, false);
+        loop {
+            let options = QueryOptions {
+                start_time: self.options.start_time.or_else(|| Some(Instant::now())),
+                max_cost_dollars: self.options.max_cost_dollars.min(self.remaining_dollars.max(0.0)),
+                ..self.options.clone()
+            };
+            let deadline = options.create_deadline(self.watcher);
+            let catalog = self.connection.get_catalog().with_deadline(deadline.clone());
+            let version = &catalog.load_version(None).await?;
+            let state = &deadline.run_step(self.connection.inspect_view(version, name)).await?;
+            let commit_record = async |stored: StoredPartitions| match stored == *state.stored {
+                true => Ok(Some(version.number)),
+                false => catalog.commit_partitions(version, name, stored, None).await,
+            };
+            if !is_repaired {
+                let repaired = deadline.run_step(catalog.repair_partitions(&state.stored)).await?;
+                is_repaired = repaired == *state.stored;
+                if !is_repaired {
+                    commit_record(repaired).await?;
+                    continue;
+                }
+            }
+            if let Some((range, statement, sink)) = self.plan_step(version, (name, state), start, &options).await? {
+                match self.run_step(version, (name, state), range.clone(), statement, sink).await? {
+                    Some(change) => report_step(&change),
+                    None => continue,
+                }
+                start = range.end;
+            } else if let Some(number) = commit_record(
+                deadline.run_step(catalog.merge_partitions(&state.stored, &state.partitions, None)).await?,
+            )
+            .await?
+            {
+                return Ok(number);
+            }
+        }
+    }
+
+    /// Returns the largest step from `start` on that is within the cost limit, or else the smallest.
+    async fn plan_step(
+        &self,
+        version: &DatasetVersion,
+        view: (&str, &ViewState),
+        start: i128,
+        options: &QueryOptions,
+    ) -> Result<Option<(PartitionRange, PreparedStatement, FileSink)>> {
+        let row_counts = std::iter::successors(Some(MAX_STEP_ROW_COUNT), |&count| (count > 0).then_some(count / 2));
+        let ranges = row_counts.filter_map(|row_count| view.1.partitions.choose_step(start, row_count)).dedup();
+        let mut step = None;
+        for range in ranges.collect_vec() {
+            let (statement, sink) =
+                self.connection.plan_partitions(version, view, range.clone(), options, self.watcher).await?;
+            let is_affordable = statement.estimate_cost_dollars() <= options.max_cost_dollars;
+            step = Some((range, statement, sink));
+            if is_affordable {
+                break;
+            }
+        }
+        Ok(step)
+    }
+
+    /// Returns `None` if another command has changed the view or its stored partitions first.
+    async fn run_step(
+        &mut self,
+        version: &DatasetVersion,
+        (name, state): (&str, &ViewState),
+        range: PartitionRange,
+        statement: PreparedStatement,
+        sink: FileSink,
+    ) -> Result<Option<Change>> {
+        let destination = format!("view `{name}` for {}", state.format_partitions(&range));
+        let write = self.connection.run_write(statement, sink, self.watcher).await?;
+        self.remaining_dollars -= write.result.report.get_cost().dollars;
+        let commit_partitions = async {
+            write.commit_files().await?;
+            let (catalog, schema) = (write.get_catalog(), get_storage_schema(&write.row_schema));
+            let computed = ComputedPartitions {
+                range,
+                files: &write.indexed_files,
+                directory: &write.directory,
+                schema: &schema,
+                partition_column_index: state.analysis.partition_column_index,
+            };
+            let merge = catalog.merge_partitions(&state.stored, &state.partitions, Some(computed));
+            let stored = write.deadline.run_step(merge).await?;
+            stored.table.iter().try_for_each(|table| write.check_file_columns(table))?;
+            let number = catalog.commit_partitions(version, name, stored, Some(&write.directory)).await?;
+            number.map(Some).ok_or_else(|| ClientError::TableChanged(name.to_owned()))
+        };
+        let commit = commit_partitions.await;
+        match write.finish_write(&destination, commit).await {
+            Err(ClientError::TableChanged(_)) => Ok(None),
+            change => change.map(Some),
+        }
+    }
+}
