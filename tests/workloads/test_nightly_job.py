@@ -41,6 +41,12 @@ def check_tables(cloud, cancelled_ids_by_day):
     # Ties keep the stored order, which must be the sorted one.
     assert cloud.run_query("SELECT date, trade_id FROM trades ORDER BY date").table.to_pylist() == trades
     assert cloud.run_query("FROM bars ORDER BY ALL").table.to_pylist() == bars
+    assert "2 partitions stored; missing: none" in cloud.run_command("table", "list").stdout
+
+
+def check_bars_match_trades(cloud):
+    expected = cloud.run_query("SELECT date, symbol, sum(size) AS volume FROM trades GROUP BY ALL ORDER BY ALL").table
+    assert cloud.run_query("SELECT date, symbol, volume FROM bars ORDER BY ALL").table == expected
 
 
 def test_killed_and_repeated_job_stores_each_day_once(cloud):
@@ -52,6 +58,7 @@ def test_killed_and_repeated_job_stores_each_day_once(cloud):
         cancelled_ids = [line_count, TRADE_COUNT - 1]
         deliver_day(cloud, DAYS[1], cancelled_ids)
         exit_codes.append(run_job(cloud, DAYS[1], line_count))
+        check_bars_match_trades(cloud)
         assert run_job(cloud, DAYS[1]) == 0
         check_tables(cloud, {DAYS[0]: [], DAYS[1]: cancelled_ids})
     assert -signal.SIGKILL in exit_codes
