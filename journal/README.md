@@ -106,6 +106,7 @@ Each note records one design decision: the problem, the options that were tried,
 
 - [The store's index](store-index.md)
 - [The store's data path](store-data-path.md)
+- [The store's packets and queues](store-network-cost.md)
 - [Erasure coding](store-erasure-coding.md)
 - [Recoding blocks that were written during an outage](store-recoding.md)
 - [Old and damaged disks](store-integrity.md)

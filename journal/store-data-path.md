@@ -78,7 +78,7 @@ In a profile of two such machines during an ASOF join and an aggregate, the stor
 | `POSIX_FADV_RANDOM`, since these disks have 8 MiB of read-ahead | A cold scan of 305 MB read 313 instead of 409 MB from disk. Store CPU was 1.5 against 1.85 s, but also 1.2 against 1.45 s for cached reads, so that is noise (12 nodes on one loaded machine) | Yes |
 | Drop the frames' checksum where the chunks already have one | All checksums together are 3% of the store's samples | Not built |
 | Avoid TCP's tail loss probes. They are 95% of the retransmissions, and nearly all spurious, because the receiver waits for its one core | At most 7% of the bytes. Linux has no switch per socket; `net.ipv4.tcp_early_retrans=0` was not tried | No |
-| `O_DIRECT` reads of shards, to save fresh pages in the cache | By the earlier cold and cached figures about 1 ns a byte, on first reads only. Every repeated read would reach the disk | Not built |
+| `O_DIRECT` reads of shards, to save fresh pages in the cache | By the earlier cold and cached figures about 1 ns a byte, on first reads only. Every repeated read would reach the disk | [Later, for first reads](store-network-cost.md) |
 
 ### Huge pages in the page cache
 

@@ -1,8 +1,8 @@
 # Store tests that failed under load
 
-**Found by** four failures in runs of the whole suite on an overloaded machine, and a fifth while fixing them.
+**Found by** four failures in runs of the whole suite on an overloaded machine, and two more while fixing them.
 
-Three were `507 InsufficientStorage` within the same seconds: the machine's disk was full. The other two were races in the store. Neither lost data.
+Three were `507 InsufficientStorage` within the same seconds: the machine's disk was full. Two were races in the store, and one was a race in its test. None lost data.
 
 ## A PUT failed although enough nodes were up
 
@@ -23,3 +23,9 @@ node, and the write was repeated with fewer shards only if the *routes* showed t
 status showed no unready node, and the test injected the next fault 0.5 s after the discard. An operator who restarts nodes one by one could do the same.
 
 **Fix.** A replica that has reported damage is not voting.
+
+## A test that counted files too exactly
+
+`nodes_with_old_copies_of_their_disks_lose_nothing` once timed out waiting for exactly 64 files. A write that is 0.75 s late is hedged, and its gateway deletes the third copy 5 s later. The test
+killed that gateway at once, which leaves the copy to a sweep, as documented. The failed run did not record its files, but pausing one node for 1.1 s during the writes gave the same hang, with 66 files.
+The test now waits for those deletions before each kill, as its neighbor did already, and passes with that pause.

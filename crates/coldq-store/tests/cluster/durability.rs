@@ -72,6 +72,8 @@ async fn nodes_with_old_copies_of_their_disks_lose_nothing() -> Result<()> {
     let backup_directory = tempfile::tempdir()?;
     let get_backup_path = |node| backup_directory.path().join(format!("{node:?}"));
     write_samples(&cluster, 0, "old").await?;
+    // The gateway deletes the third copy of a hedged write after 5 s. If it is killed before, only a sweep does.
+    wait_until("no excess copy exists", async || Ok(cluster.count_block_files(0..3) == 2 * BLOCK_COUNT)).await?;
     for node in restored_nodes {
         cluster.kill_node(node)?;
         copy_directory(&cluster.get_data_directory(node), &get_backup_path(node))?;
@@ -81,6 +83,7 @@ async fn nodes_with_old_copies_of_their_disks_lose_nothing() -> Result<()> {
     // Only index node 2 will know the new objects, and nodes 0 and 1 together would be a quorum.
     cluster.kill_node(Node::Index(1))?;
     write_samples(&cluster, 0, "new").await?;
+    wait_until("no excess copy exists", async || Ok(cluster.count_block_files(0..3) == 4 * BLOCK_COUNT)).await?;
 
     for node in restored_nodes {
         cluster.destroy_node(node)?;
