@@ -22,6 +22,8 @@ from harness.reference import Reference, find_ordered_columns
 CASES_PER_DATASET = 50
 # In one of this many cases, every task that can be divided runs as pieces.
 DIVIDED_CASE_INTERVAL = 4
+# In one of this many cases, so few tasks run at once that the wider stages run in waves.
+WAVE_CASE_INTERVAL = 5
 # Cases from this number on have the shapes of rewrites.py.
 FIRST_REWRITE_CASE = 10**9
 # In one of this many cases, at most three tasks run at once. A fourth of those are divided too.
@@ -179,6 +181,8 @@ class RandomDataset:
 
     def check_case(self, case: Case, expected: pa.Table) -> Outcome:
         cloud = self.cloud.with_policy(forces_division=case.number % DIVIDED_CASE_INTERVAL == 1)
+        if case.number % WAVE_CASE_INTERVAL == 2:
+            cloud = cloud.with_policy(max_running_task_count=1 + case.number % 3)
         if case.number % WAVE_CASE_INTERVAL == 2:
             cloud = cloud.with_policy(max_running_task_count=1 + case.number % 3)
         try:
