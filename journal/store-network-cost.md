@@ -26,7 +26,7 @@ A small GET needs two round trips, to the index and to the holder, of three pack
 ## Findings
 
 1. **The store filled the tunnel's queue.** Each download fetches three pieces at once, and each upload 33 shards, all over different connections. TCP limits none of them, so 16 GETs queued 0.7 s. A connection that is
-   seldom used remembers the round trip of its handshake. It sent its last segment again after a few milliseconds, and timed out after 200 ms. Late reads were then hedged, at eight times their bytes. With few peers every connection
+   seldom used remembers the round trip of its handshake. It sent its last segment again after a few milliseconds, and timed out after 200 ms. Late reads were probably also hedged, at eight times their bytes. With few peers every connection
    has learned the delay, which is why small tests showed none of this.
 2. **Segments had half of their size.** Linux limits them to half of the largest window that the peer has offered, and a new connection offers 64 KiB.
 3. **Every segment was acknowledged,** as Linux does for the first 16 after an idle period. With 1,000 peers nearly every transfer follows one.

@@ -22,4 +22,4 @@ The test is `test_open_session_avoids_a_link_that_starts_to_lose_large_packets` 
 **Requests in flight** still cost their timeout, because an upload that drains from the socket's buffer, or a running worker, looked the same to the forwarder. The kernel can tell
 them apart: a slow upload keeps receiving acknowledgements. Under the same three conditions, the forwarder now closes a connection to another machine that has received no segment for 2 s.
 A Lambda connection must also have unacknowledged bytes, so that a running worker keeps its caller. An invocation whose large *response* is lost still waits for its timeout.
-The test is `faulty_link_loses_a_silent_request_but_no_slow_upload_or_running_invocation`.
+The tests are `faulty_link_loses_a_silent_request_but_no_slow_upload_or_running_invocation` and `test_request_in_flight_leaves_a_link_that_starts_to_lose_large_packets`, which takes 4 s and timed out after 60 s before.

@@ -8,7 +8,8 @@ from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection
 from random import Random
 
-from botocore.exceptions import BotoCoreError, ClientError
+import pytest
+from botocore.exceptions import BotoCoreError, ClientError, ReadTimeoutError
 from client.conftest import package_path  # noqa: F401
 
 from harness.cloud import Cloud, create_boto3_client, start_cloud
@@ -79,6 +80,33 @@ def test_open_session_avoids_a_link_that_starts_to_lose_large_packets(tmp_path, 
         query_seconds = float(session.communicate(b"\n", timeout=45)[0])
 
     assert query_seconds < REQUEST_TIMEOUT_SECONDS
+
+
+@pytest.mark.parametrize("method", ["GET", "PUT"])
+def test_request_in_flight_leaves_a_link_that_starts_to_lose_large_packets(tmp_path, method):
+    hosts, client_directory, links, body = choose_hosts(2), tmp_path / "client", [], Random(0).randbytes(200_000)
+    with start_cloud(tmp_path / "cloud", node_count=2) as cloud, ExitStack() as stack:
+        for role, port in NODE_PORTS.items():
+            for host, node in zip(hosts, list_nodes(cloud.directory, role), strict=True):
+                links.append(stack.enter_context(start_link(node["endpoint"], (host, port))))
+        secret_path = cloud.directory / "cluster-secret"
+        stack.enter_context(join_cluster(client_directory, hosts, secret_path, "--bind-address", hosts[0]))
+        wait_until((client_directory / "env").exists, "the client's endpoints are ready", 20)
+        variables = Cloud.from_env_file(client_directory / "env").variables
+        client = create_boto3_client("s3", variables, read_timeout=60, retries={"total_max_attempts": 1})
+        client.put_object(Bucket="coldq", Key="key", Body=body)
+
+        def send_request():
+            if method == "PUT":
+                client.put_object(Bucket="coldq", Key="key", Body=body)
+            assert client.get_object(Bucket="coldq", Key="key")["Body"].read() == body
+
+        max(links, key=lambda link: link.put_count).drops_large_packets = True
+        with pytest.raises(BotoCoreError) as error:
+            send_request()
+
+        assert not isinstance(error.value, ReadTimeoutError)
+        send_request()
 
 
 def test_index_group_without_a_quorum_names_no_store_node(tmp_path):
