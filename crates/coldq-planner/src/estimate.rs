@@ -96,7 +96,7 @@ fn estimate_scan_dollars(graph: &StageGraph, bytes_scanned: u64) -> f64 {
         (0..).zip(&graph.stages).filter(|(_, stage)| stage.inputs.is_empty() || !stage.task_parameters.is_empty());
     // A scan that depends on committed rows may not run.
     let scans =
-        scans.filter(|(_, stage)| stage.condition.is_none() && !stage.inputs.iter().any(|input| input.is_required));
+        scans.filter(|(_, stage)| stage.conditions.is_empty() && !stage.inputs.iter().any(|input| input.is_required));
     let (stages, seconds): (Vec<_>, Vec<_>) = scans.map(create_stage).unzip();
     let worker_count = stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
     estimate_parallel_usage(&stages, worker_count, &seconds, 0.0, bytes_scanned).compute_cost_dollars()

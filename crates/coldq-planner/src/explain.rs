@@ -47,7 +47,7 @@ pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
             text,
             "Stage {stage_index} ({label}): task_count={task_count}, estimated_task_seconds={seconds:.2}{sizing}"
         )?;
-        if let Some(SizeCondition { stage_index, output_index, max_bytes, is_within }) = stage.condition {
+        for &SizeCondition { stage_index, output_index, max_bytes, is_within } in &stage.conditions {
             let comparison = if is_within { "at most" } else { "more than" };
             writeln!(text, "  only if: stage {stage_index} output {output_index} has {comparison} {max_bytes} bytes")?;
         }

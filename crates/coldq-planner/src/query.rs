@@ -34,7 +34,7 @@ const PHYSICAL_PASSES: &[fn(Plan) -> Result<Plan>] = &[restrict_join_times, rewr
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct PlanOptions {
-    /// The task count of the largest scan, and the limit for every stage. By default each is sized from its work.
+    /// The task count of the largest scan, unless its tasks would be too large, and the most running tasks of any stage.
     pub worker_count: Option<u32>,
     /// The levels of every exchange. By default they are chosen by cost.
     pub exchange_levels: Option<u32>,
@@ -103,12 +103,14 @@ pub async fn plan_query_into(
     let plan = PHYSICAL_PASSES.iter().try_fold(plan, |plan, run_pass| run_pass(plan))?;
     let scans = summarize_scans(&plan)?;
     let cost_model = CostModel {
-        max_task_count: options.worker_count.unwrap_or(options.cost_model.max_task_count),
+        worker_count: options.worker_count.unwrap_or(options.cost_model.worker_count),
+        max_task_count: options.cost_model.max_task_count.max(options.worker_count.unwrap_or(0)),
         ..options.cost_model
     };
     let widest_scan_seconds = options.worker_count.map(|_| scans.largest_scan_seconds).filter(|&seconds| seconds > 0.0);
     let mut distributor = Distributor::new(cost_model, widest_scan_seconds, options.inspect_fragment);
     distributor.measures_sort_input = options.measures_sort_input;
+    distributor.max_scan_task_count = distributor.count_bounded_readers(scans.byte_count);
 
     let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));

@@ -23,7 +23,7 @@ pub(crate) struct StageDraft {
     /// By output index.
     relay_plans: BTreeMap<usize, Plan>,
     pub is_splittable: bool,
-    condition: Option<SizeCondition>,
+    conditions: Vec<SizeCondition>,
     work_seconds: f64,
 }
 
@@ -33,6 +33,8 @@ pub(crate) struct CommittedOutput {
     pub stage_index: u32,
     pub output_index: u32,
     pub fragment: Fragment,
+    /// Finite in an alternative that runs only if the output is small.
+    pub max_row_count: f64,
 }
 
 impl CommittedOutput {
@@ -47,17 +49,17 @@ impl CommittedOutput {
 
     /// Returns a fragment with the task count of this output, and no known partitioning.
     pub fn read_rows(&self, distribution: Distribution) -> Result<Fragment> {
-        let Fragment { ref plan, task_count, row_count, byte_count, .. } = self.fragment;
+        let Fragment { ref plan, task_count, row_count, byte_count, growth_factor, .. } = self.fragment;
         let plan = ExchangeInput::new(vec![self.create_input(distribution)], plan.schema()).into_plan(Vec::new())?;
-        Ok(Fragment { byte_count, ..Fragment::new(plan, task_count, row_count) })
+        Ok(Fragment { byte_count, growth_factor, ..Fragment::new(plan, task_count, row_count) })
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct StageBuilder {
     pub drafts: Vec<StageDraft>,
-    /// Applies to the stages that are opened while it is set.
-    pub condition: Option<SizeCondition>,
+    /// Those of the alternatives that are being planned, outermost first. They apply to each stage that is opened.
+    pub conditions: Vec<SizeCondition>,
 }
 
 impl StageBuilder {
@@ -69,7 +71,7 @@ impl StageBuilder {
                 output_sizes: Vec::new(),
                 relay_plans: BTreeMap::new(),
                 is_splittable: true,
-                condition: self.condition,
+                conditions: self.conditions.clone(),
                 work_seconds: 0.0,
             });
             self.drafts.len() as u32 - 1
@@ -100,7 +102,12 @@ impl StageBuilder {
             routing,
             is_side_output: fragment.is_side_output,
         });
-        CommittedOutput { stage_index, output_index: draft.outputs.len() as u32 - 1, fragment }
+        CommittedOutput {
+            stage_index,
+            output_index: draft.outputs.len() as u32 - 1,
+            fragment,
+            max_row_count: f64::INFINITY,
+        }
     }
 
     /// Sets the plan that an intermediate level of the exchange of `output` runs.
@@ -117,7 +124,7 @@ impl StageBuilder {
         let mut draft_indices = Vec::new();
         self.order_drafts(result_stage_index, &mut draft_indices)?;
         let mut drafts: Vec<_> = draft_indices.iter().map(|&index| self.drafts[index as usize].clone()).collect();
-        for condition in drafts.iter_mut().filter_map(|draft| draft.condition.as_mut()) {
+        for condition in drafts.iter_mut().flat_map(|draft| &mut draft.conditions) {
             condition.stage_index = self.order_drafts(condition.stage_index, &mut draft_indices)?;
         }
         declare_input_routings(&drafts)?;
@@ -131,7 +138,7 @@ impl StageBuilder {
         if let Some(position) = ordered_indices.iter().position(|&index| index == draft_index) {
             return Ok(position as u32);
         }
-        if let Some(condition) = self.drafts[draft_index as usize].condition {
+        for condition in &self.drafts[draft_index as usize].conditions {
             self.order_drafts(condition.stage_index, ordered_indices)?;
         }
         for output in &self.drafts[draft_index as usize].outputs {
@@ -185,7 +192,7 @@ impl StageDraft {
             label: crate::explain::create_stage_label(&self.outputs),
             task_count: self.task_count,
             is_elastic: false,
-            condition: self.condition,
+            conditions: self.conditions.clone(),
             program_kind: ProgramKind::Fragment,
             program: encoded.program,
             task_parameters: encoded.task_parameters,

@@ -2,8 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The most tasks in one stage.
+/// The most tasks of one stage that run at once.
 pub const MAX_WORKER_COUNT: u32 = 2000;
+/// The most tasks in one stage.
+pub const MAX_TASK_COUNT: u32 = 100_000;
+/// The most commits that one task reads from an exchange that can have relays.
+pub const MAX_FAN_IN: u32 = 1024;
+/// Tasks may exceed their size bound by this factor if that saves a wave.
+const WAVE_TOLERANCE: f64 = 1.25;
 /// A worker's sustained bandwidth in each direction.
 pub const LINK_BYTES_PER_SECOND: f64 = 75.0 * 1024.0 * 1024.0;
 /// The GETs and LISTs that S3 serves for one prefix.
@@ -28,6 +34,8 @@ pub struct CostModel {
     pub stage_latency_seconds: f64,
     /// No stage is wider.
     pub max_task_count: u32,
+    /// The most tasks that a stage gets to finish sooner. It gets more only to bound their size, and they run in waves.
+    pub worker_count: u32,
 }
 
 impl Default for CostModel {
@@ -37,7 +45,21 @@ impl Default for CostModel {
 }
 
 impl CostModel {
-    pub const DEFAULT: Self = Self { stage_latency_seconds: 0.25, max_task_count: MAX_WORKER_COUNT };
+    pub const DEFAULT: Self =
+        Self { stage_latency_seconds: 0.25, max_task_count: MAX_TASK_COUNT, worker_count: MAX_WORKER_COUNT };
+
+    /// Returns the most tasks of a stage that runs in one wave.
+    pub fn get_wave_width(self) -> u32 {
+        self.worker_count.min(self.max_task_count).max(1)
+    }
+
+    /// Returns the task count of a stage whose input is `relative_size` times the bound of one task. Waves are full.
+    pub fn count_bounded_tasks(self, relative_size: f64) -> u32 {
+        let width = f64::from(self.get_wave_width());
+        let wave_count = (relative_size / (WAVE_TOLERANCE * width)).ceil();
+        let task_count = if relative_size <= width { relative_size.ceil() } else { wave_count * width };
+        (task_count as u32).min(self.max_task_count).max(1)
+    }
 
     /// Balances the time of a task against the cost of launching and connecting more of them. By default, tasks take
     /// 0.2 s for `work_seconds` of 1, 1 s for 100, and 2.6 s where 2,000 tasks are reached.
@@ -47,12 +69,12 @@ impl CostModel {
             return 1;
         }
         // The second task brings an exchange and coordinators, which two more tasks make worthwhile.
-        ((1.18 * relative_work.powf(0.75) + 2.0) as u32).min(self.max_task_count).max(1)
+        ((1.18 * relative_work.powf(0.75) + 2.0) as u32).min(self.get_wave_width())
     }
 
     /// Returns the task count of a stage that receives `byte_count` bytes and then computes for `compute_seconds`.
     pub fn choose_consumer_count(self, byte_count: f64, compute_seconds: f64) -> u32 {
-        let memory_task_count = ((byte_count / MAX_TASK_INPUT_BYTES).ceil() as u32).min(self.max_task_count);
+        let memory_task_count = self.count_bounded_tasks(byte_count / MAX_TASK_INPUT_BYTES);
         self.choose_task_count(estimate_transfer_seconds(byte_count) + compute_seconds).max(memory_task_count)
     }
 }

@@ -42,8 +42,8 @@ pub struct Stage {
     /// True if the program is right for any number of tasks, each of which reads a range of adjacent partitions. Such a
     /// stage has no task parameters. Stages that an aligned edge connects are all elastic, or none is.
     pub is_elastic: bool,
-    /// The stage has no tasks if this is false.
-    pub condition: Option<SizeCondition>,
+    /// The stage has no tasks if one of these is false.
+    pub conditions: Vec<SizeCondition>,
     pub program_kind: ProgramKind,
     /// The same for all tasks.
     pub program: Bytes,
@@ -131,11 +131,21 @@ pub struct StageInput {
     pub is_divisible: bool,
     /// True if the partitions are ranges of a key, so that a producer of clustered rows writes to few of them.
     pub has_key_ranges: bool,
+    /// True if the input may be so much larger than its estimate that even a narrow consumer waits for its size.
+    pub is_size_uncertain: bool,
 }
 
 impl StageInput {
     pub fn new(stage_index: u32, output_index: u32, distribution: Distribution) -> Self {
-        Self { stage_index, output_index, distribution, is_required: false, is_divisible: false, has_key_ranges: false }
+        Self {
+            stage_index,
+            output_index,
+            distribution,
+            is_required: false,
+            is_divisible: false,
+            has_key_ranges: false,
+            is_size_uncertain: false,
+        }
     }
 }
 
@@ -162,7 +172,7 @@ impl StageGraph {
     pub fn validate_stages(&self) -> Result<(), String> {
         let result_stage = self.stages.last().ok_or("it has no stage")?;
         let has_one_partition = matches!(&result_stage.outputs[..], [output] if output.partition_count == 1);
-        if !has_one_partition || result_stage.condition.is_some() {
+        if !has_one_partition || !result_stage.conditions.is_empty() {
             return Err("the last stage must have no condition, and one output with partition_count=1".into());
         }
         (0..self.stages.len())
@@ -180,8 +190,8 @@ impl StageGraph {
             return Err("no output, or one with partition_count=0".into());
         }
         let references = stage.inputs.iter().map(|input| (input.stage_index, input.output_index));
-        let condition = stage.condition.map(|condition| (condition.stage_index, condition.output_index));
-        for (producer_index, output_index) in references.chain(condition) {
+        let conditions = stage.conditions.iter().map(|condition| (condition.stage_index, condition.output_index));
+        for (producer_index, output_index) in references.chain(conditions) {
             let producer = self.stages[..stage_index].get(producer_index as usize);
             if producer.is_none_or(|producer| output_index as usize >= producer.outputs.len()) {
                 return Err(format!("a reference to output {output_index} of stage {producer_index}"));

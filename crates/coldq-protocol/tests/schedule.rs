@@ -182,7 +182,8 @@ fn condition_is_decided_as_soon_as_the_commits_prove_it() {
             .stages
             .push(Stage { inputs: vec![StageInput::new(1, 0, Distribution::Broadcast)], ..graph.stages[1].clone() });
         let max_bytes = max_row_count * ROW_BYTES;
-        graph.stages[1].condition = Some(SizeCondition { stage_index: 0, output_index: 0, max_bytes, is_within: true });
+        graph.stages[1].conditions =
+            vec![SizeCondition { stage_index: 0, output_index: 0, max_bytes, is_within: true }];
         let (stages, commit_count) =
             decide_stages(&graph, &create_rows(&graph, |_, partition| u64::from(partition == 0)));
         assert_eq!((find_consumer(&stages).task_count, commit_count), (expected_task_count, expected_commit_count));

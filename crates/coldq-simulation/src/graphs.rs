@@ -298,7 +298,7 @@ impl GraphBuilder {
             self.open_outputs.clone_from(&inputs);
             let index =
                 self.add_consumer(task_counts[usize::from(is_within)], InputRole::Rows, Distribution::Partitioned);
-            self.stages[index].0.condition = Some(SizeCondition { stage_index, output_index, max_bytes, is_within });
+            self.stages[index].0.conditions = vec![SizeCondition { stage_index, output_index, max_bytes, is_within }];
             (index as u32, 0)
         });
         self.open_outputs = outputs.into();

@@ -6,6 +6,7 @@ use coldq_fragment::{
     AssignRanges, ExchangeInput, Expression, Operator, Partitioner, Plan, ReadSamples, Routing, SampleKeys,
     SelectBoundaries,
 };
+use coldq_protocol::cost::{MAX_FAN_IN, MAX_WORKER_COUNT};
 use coldq_protocol::schedule::MAX_UNMEASURED_TASK_COUNT;
 use coldq_protocol::{Distribution, StageInput};
 use datafusion::error::Result;
@@ -31,8 +32,17 @@ pub(crate) const KEEP_ROWS: Combiner<'static> = &Ok;
 const MAX_DIRECT_BROADCAST_READS: u32 = 4096;
 /// The size of a range then deviates from the mean by about 10%.
 const SAMPLES_PER_RANGE: u32 = 100;
+/// The ranges of an input that may be far larger than expected.
+const MIN_UNCERTAIN_RANGE_COUNT: u32 = 64;
 /// Lets a decision give each of 2,000 tasks a similar number of partitions.
 const MIN_HASH_PARTITION_COUNT: u32 = 8192;
+/// The same for wider stages. The rows of one scan task can fill several consumers.
+const PARTITIONS_PER_TASK: u32 = 4;
+/// An input is measured if its high estimate exceeds the expected one by this many rows for each second of a stage's
+/// latency: by default 4 million rows, for which one task needs several times as long as a decision takes.
+const UNCERTAIN_ROWS_PER_SECOND: f64 = 16e6;
+/// A stage that is too narrow by less than this factor is left to divide its tasks.
+const MIN_UNCERTAIN_GROWTH_FACTOR: f64 = 4.0;
 
 impl Distributor {
     /// Sends each row of `relation` to the one of `task_count` tasks that `partitioner` selects.
@@ -44,7 +54,11 @@ impl Distributor {
         combiner: Combiner<'_>,
     ) -> Result<Fragment> {
         let partition_count = match partitioner {
-            Partitioner::Hash(_) if task_count > 1 => refine_partition_count(task_count, MIN_HASH_PARTITION_COUNT),
+            // Inputs that are partitioned alike must get equal counts, so only `task_count` and constants may decide it.
+            Partitioner::Hash(_) if task_count > 1 => {
+                let min_count = PARTITIONS_PER_TASK * task_count.max(self.max_scan_task_count);
+                refine_partition_count(task_count, min_count.max(MIN_HASH_PARTITION_COUNT))
+            }
             _ => task_count,
         };
         self.route_rows(relation, &Routing { partitioner: partitioner.clone(), partition_count }, task_count, combiner)
@@ -60,11 +74,13 @@ impl Distributor {
     ) -> Result<Fragment> {
         let (schema, row_count, byte_count) =
             (relation.get_schema(), relation.get_row_count(), relation.get_byte_count());
+        let is_size_uncertain = routing.partition_count > 1 && self.is_size_uncertain(&relation);
         let mut sources = Vec::new();
         for fragment in relation.fragments {
             let output = self.stages.add_output(fragment, routing.clone());
             let has_key_ranges = !matches!(routing.partitioner, Partitioner::Hash(_));
-            let source = StageInput { has_key_ranges, ..output.create_input(Distribution::Partitioned) };
+            let source =
+                StageInput { has_key_ranges, is_size_uncertain, ..output.create_input(Distribution::Partitioned) };
             let fragment = &output.fragment;
             let relay_count = fragment.task_count.max(task_count);
             if relay_count > 1 {
@@ -77,13 +93,19 @@ impl Distributor {
         create_reader(ExchangeInput::new(sources, schema), task_count, row_count, byte_count)
     }
 
-    /// Returns `estimated_task_count`, or 2 if that is 1 and a wide stage precedes `inputs`. The consumer is then elastic,
-    /// and gets its width from their committed sizes.
+    pub fn is_size_uncertain(&self, relation: &Relation) -> bool {
+        relation.get_high_row_count() - MIN_UNCERTAIN_GROWTH_FACTOR * relation.get_row_count()
+            > UNCERTAIN_ROWS_PER_SECOND * self.cost_model.stage_latency_seconds
+    }
+
+    /// Returns `estimated_task_count`, or 2 if that is 1 and `inputs` follow a wide stage or may be far larger than
+    /// expected. The consumer is then elastic, and gets its width from their committed sizes.
     pub fn choose_elastic_width(&self, estimated_task_count: u32, inputs: &[&Relation]) -> u32 {
         let producer_count = inputs.iter().map(|relation| relation.get_task_count()).max().unwrap_or(0);
-        let may_be_large =
-            producer_count > 1 && producer_count.max(self.stages.get_max_task_count()) > MAX_UNMEASURED_TASK_COUNT;
-        estimated_task_count.max(self.cost_model.max_task_count.min(1 + u32::from(may_be_large)))
+        let may_be_large = producer_count > 1
+            && producer_count.max(self.stages.get_max_task_count()) > MAX_UNMEASURED_TASK_COUNT
+            || inputs.iter().any(|relation| self.is_size_uncertain(relation));
+        estimated_task_count.max(self.cost_model.get_wave_width().min(1 + u32::from(may_be_large)))
     }
 
     /// Puts rows with equal `keys`, which must not be volatile, into the same one of `task_count` tasks.
@@ -107,7 +129,9 @@ impl Distributor {
         let committed = Relation {
             fragments: relation
                 .fragments
-                .extract_if(.., |fragment| get_committed_sources(fragment).is_some())
+                .extract_if(.., |fragment| {
+                    fragment.task_count <= MAX_FAN_IN && get_committed_sources(fragment).is_some()
+                })
                 .collect(),
         };
         if !committed.fragments.is_empty() {
@@ -136,7 +160,9 @@ impl Distributor {
 
     /// Returns a plan that emits all rows of `relation`, the same ones in each of `reader_count` tasks.
     pub fn broadcast(&mut self, mut relation: Relation, reader_count: u32) -> Result<Plan> {
-        if relation.get_task_count() * reader_count.max(32) > MAX_DIRECT_BROADCAST_READS {
+        if relation.get_task_count().saturating_mul(reader_count.clamp(32, MAX_WORKER_COUNT))
+            > MAX_DIRECT_BROADCAST_READS
+        {
             relation = self.gather(relation, KEEP_ROWS)?.into();
         }
         let schema = relation.get_schema();
@@ -175,8 +201,11 @@ impl Distributor {
     ) -> Result<Vec<Fragment>> {
         let producer_count: u32 = inputs.iter().map(|(relation, _)| relation.get_task_count()).sum();
         // Consuming the rows needs about as many tasks as producing them did, at most.
-        let range_count = refine_partition_count(task_count, producer_count.max(self.stages.get_max_task_count()));
-        let sample_count = (SAMPLES_PER_RANGE * task_count).div_ceil(producer_count).max(SAMPLES_PER_RANGE);
+        let is_uncertain = inputs.iter().any(|(relation, _)| self.is_size_uncertain(relation));
+        let sampled_count = task_count.max(if is_uncertain { MIN_UNCERTAIN_RANGE_COUNT } else { 0 });
+        let range_count =
+            refine_partition_count(task_count, producer_count.max(self.stages.get_max_task_count()).max(sampled_count));
+        let sample_count = (SAMPLES_PER_RANGE * sampled_count).div_ceil(producer_count).max(SAMPLES_PER_RANGE);
         let selector = SelectBoundaries::new(&inputs[0].1, range_count);
 
         let mut samples = Vec::new();
@@ -202,7 +231,7 @@ impl Distributor {
         }
 
         let samples = Relation { fragments: samples };
-        let boundaries = if producer_count * producer_count.max(32) <= MAX_DIRECT_BROADCAST_READS {
+        let boundaries = if producer_count.saturating_mul(producer_count.max(32)) <= MAX_DIRECT_BROADCAST_READS {
             selector.into_plan(vec![self.broadcast(samples, producer_count)?])?
         } else {
             let samples = self.gather(samples, KEEP_ROWS)?;

@@ -15,6 +15,7 @@ mod join;
 pub(crate) mod join_filter;
 mod join_inputs;
 mod lineage;
+mod measured_inputs;
 pub(crate) mod partitioning;
 mod quantile;
 mod recursion;
@@ -93,10 +94,12 @@ impl RequiredProperties {
 #[derive(Debug)]
 pub(crate) struct Distributor {
     pub cost_model: CostModel,
-    /// If the user has chosen a width, the time of the scan that gets `max_task_count` tasks.
+    /// If the user has chosen a width, the time of the scan that gets a task for each worker.
     widest_scan_seconds: Option<f64>,
     /// See [`crate::PlanOptions::measures_sort_input`].
     pub measures_sort_input: bool,
+    /// The tasks that all scans of the query need together to stay within their size bound.
+    pub max_scan_task_count: u32,
     pub stages: StageBuilder,
     pub estimator: CardinalityEstimator,
     /// The rows of each materialized common table expression, by ID.
@@ -104,6 +107,8 @@ pub(crate) struct Distributor {
     /// The domain of each join filter, by ID.
     domains: HashMap<usize, CommittedOutput>,
     join_filter_count: usize,
+    /// How many of the current conditions are those of [`Self::distribute_by_input_size`].
+    measured_input_count: usize,
     inspect_fragment: Option<FragmentInspector>,
 }
 
@@ -117,17 +122,24 @@ impl Distributor {
             cost_model,
             widest_scan_seconds,
             measures_sort_input: false,
+            max_scan_task_count: 1,
             stages: StageBuilder::default(),
             estimator: CardinalityEstimator::default(),
             materialized_outputs: HashMap::new(),
             domains: HashMap::new(),
             join_filter_count: 0,
+            measured_input_count: 0,
             inspect_fragment,
         }
     }
 
     pub fn distribute(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
-        let relation = self.distribute_with_limit(node, required)?;
+        let mut relation = match self.distribute_by_input_size(node, required)? {
+            Some(relation) => relation,
+            None => self.distribute_with_limit(node, required)?,
+        };
+        let growth_factor = self.estimator.estimate_growth_factor(node)?;
+        relation.fragments.iter_mut().for_each(|fragment| fragment.growth_factor = growth_factor);
         let Some(inspect_fragment) = self.inspect_fragment else { return Ok(relation) };
         relation.map_fragments(|rows| {
             Ok(Fragment { plan: inspect_fragment(rows.plan, &rows.partitioning, &rows.order), ..rows })

@@ -22,6 +22,8 @@ pub(crate) struct Fragment {
     pub row_count: f64,
     /// The size of the rows in memory.
     pub byte_count: f64,
+    /// The high estimate of the rows, divided by the expected one.
+    pub growth_factor: f64,
     /// The time to produce the rows.
     pub work_seconds: f64,
     pub partitioning: Partitioning,
@@ -60,6 +62,7 @@ impl Fragment {
             plan,
             task_count,
             row_count,
+            growth_factor: 1.0,
             work_seconds: 0.0,
             partitioning: Partitioning::Unknown,
             order: Vec::new(),
@@ -141,6 +144,10 @@ impl Relation {
 
     pub fn get_row_count(&self) -> f64 {
         self.fragments.iter().map(|fragment| fragment.row_count).sum()
+    }
+
+    pub fn get_high_row_count(&self) -> f64 {
+        self.fragments.iter().map(|fragment| fragment.row_count * fragment.growth_factor).sum()
     }
 
     pub fn get_byte_count(&self) -> f64 {

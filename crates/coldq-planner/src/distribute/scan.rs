@@ -19,6 +19,8 @@ use crate::distribute::{Distributor, RequiredProperties};
 
 /// A worker starts with a burst allowance, so a short scan runs faster than the sustained link.
 const SCAN_BYTES_PER_SECOND: f64 = 3.0 * LINK_BYTES_PER_SECOND;
+/// A task that reads more outlasts its burst allowance, and then mostly waits for its link.
+const MAX_TASK_SCAN_BYTES: f64 = 400e6;
 /// The share of each small file or row group in the latency of overlapping requests.
 const SECONDS_PER_SPLIT: f64 = 0.002;
 
@@ -93,7 +95,13 @@ impl Distributor {
         let scan_seconds = scans.iter().map(|scan| estimate_scan_seconds(scan));
         let request_seconds = scans.iter().map(|scan| estimate_request_seconds(scan));
         let work_seconds = scan_seconds.clone().chain(request_seconds).sum::<f64>() + later_seconds;
+        let byte_count = scans.iter().map(|scan| scan.get_byte_count()).sum();
         self.choose_reader_count(scan_seconds.fold(0.0, f64::max), work_seconds)
+            .max(self.count_bounded_readers(byte_count))
+    }
+
+    pub fn count_bounded_readers(&self, byte_count: u64) -> u32 {
+        self.cost_model.count_bounded_tasks(byte_count as f64 / MAX_TASK_SCAN_BYTES)
     }
 
     /// `work_seconds` includes `scan_seconds`, the time of the tasks' largest scan.
@@ -102,7 +110,7 @@ impl Distributor {
             return self.cost_model.choose_task_count(work_seconds);
         };
         // Other scans get tasks in proportion to the widest one, and no fewer than by default.
-        let max_task_count = self.cost_model.max_task_count;
+        let max_task_count = self.cost_model.get_wave_width();
         let share = (scan_seconds / widest_seconds).min(1.0);
         let default_count = CostModel { max_task_count, ..CostModel::DEFAULT }.choose_task_count(work_seconds);
         default_count.max((share * f64::from(max_task_count)).round() as u32)
@@ -112,7 +120,9 @@ impl Distributor {
         let (row_count, scan_seconds, unit_count) =
             (scan.estimate_row_count(), estimate_csv_scan_seconds(scan), scan.count_units());
         let work_seconds = scan_seconds + unit_count as f64 * SECONDS_PER_SPLIT;
-        let task_count = self.choose_reader_count(scan_seconds, work_seconds + row_count * required.seconds_per_row);
+        let task_count = self
+            .choose_reader_count(scan_seconds, work_seconds + row_count * required.seconds_per_row)
+            .max(self.count_bounded_readers(scan.get_byte_count()));
         Fragment {
             work_seconds,
             order: Vec::from_iter(scan.find_order()),

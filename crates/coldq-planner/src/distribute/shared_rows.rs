@@ -20,6 +20,15 @@ use crate::stages::CommittedOutput;
 pub(crate) struct SharedRows(pub CommittedOutput);
 
 impl SharedRows {
+    /// Returns the same rows, with the estimates of an alternative that runs only if they are at most `max_row_count`.
+    pub fn limit_estimates(mut self, max_row_count: f64) -> Self {
+        let fragment = &mut self.0.fragment;
+        let factor = (max_row_count / fragment.row_count).min(1.0);
+        (fragment.row_count, fragment.byte_count) = (factor * fragment.row_count, factor * fragment.byte_count);
+        self.0.max_row_count = max_row_count;
+        self
+    }
+
     pub fn read_rows(&self) -> Result<Relation> {
         Ok(self.0.read_rows(Distribution::Unpartitioned)?.into())
     }
@@ -60,9 +69,9 @@ impl Distributor {
         self.commit_plan(plan)?.into_plan(vec![Arc::clone(plan)])
     }
 
-    /// A stage has one condition, so alternatives cannot be nested.
+    /// Each level of alternatives doubles the planning, so they nest only inside those of a measured input.
     pub fn can_plan_alternatives(&self) -> bool {
-        self.stages.condition.is_none()
+        self.stages.conditions.len() <= self.measured_input_count
     }
 
     /// Unites the results of `plan_alternative` with `is_small` true and false. Only the stages of one will run: of the
@@ -76,14 +85,14 @@ impl Distributor {
         let CommittedOutput { stage_index, output_index, .. } = input.0;
         let (max_bytes, mut fragments) = ((max_bytes * EXCHANGE_COMPRESSION_RATIO) as u64, Vec::new());
         for is_within in [true, false] {
-            self.stages.condition = Some(SizeCondition { stage_index, output_index, max_bytes, is_within });
+            self.stages.conditions.push(SizeCondition { stage_index, output_index, max_bytes, is_within });
             for mut fragment in plan_alternative(self, is_within)?.fragments {
                 self.stages.open_stage(&mut fragment);
                 fragment.partitioning = Partitioning::Unknown;
                 fragments.push(fragment);
             }
+            self.stages.conditions.pop();
         }
-        self.stages.condition = None;
         Ok(Relation { fragments })
     }
 }

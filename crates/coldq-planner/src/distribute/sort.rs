@@ -69,7 +69,7 @@ impl Distributor {
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
         // Range partitioning takes two more stages than a sort in one task. After a wide stage, a decision merges
         // them if the rows are few.
-        let may_be_large = relation.get_task_count() > MAX_UNMEASURED_TASK_COUNT;
+        let may_be_large = relation.get_task_count() > MAX_UNMEASURED_TASK_COUNT || self.is_size_uncertain(&relation);
         let task_count = if may_be_large { self.choose_elastic_width(task_count, &[&relation]) } else { task_count };
         let is_worth_partitioning =
             task_count > 1 && (may_be_large || sort_seconds > 2.0 * self.cost_model.stage_latency_seconds);

@@ -11,7 +11,7 @@ use coldq_fragment::{Expression, Operator, Plan};
 use coldq_functions::AggregateId;
 use coldq_operators::NearestHint;
 use coldq_operators::window::KeepTopRows;
-use coldq_scan::{Assumption, LOW_SELECTIVITY, TableScanExec};
+use coldq_scan::{Assumption, FREQUENT_VALUE_FRACTION, LOW_SELECTIVITY, TableScanExec};
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -35,6 +35,7 @@ use crate::distribute::aggregate::find_raw_aggregate;
 use crate::distribute::shared_rows::SharedRows;
 use crate::join_columns::JoinColumns;
 use crate::physical::band::{BandAggregation, detect_band_join};
+use crate::statistics::key_origins::lower_keys;
 use crate::time_bounds::get_integer_literal;
 
 /// Assumed for a leaf without statistics, such as a generated series.
@@ -48,6 +49,8 @@ const PROBE_COUNT: usize = 256;
 pub(crate) struct CardinalityEstimator {
     /// Keyed by the address of the node, which the entry keeps alive.
     statistics_by_node: HashMap<(usize, Assumption), (Plan, Arc<Statistics>)>,
+    /// The results of [`Self::count_values_in_children`], for nodes in `statistics_by_node`.
+    distinct_counts: HashMap<(usize, Assumption, Vec<Expression>), f64>,
     assumption: Assumption,
 }
 
@@ -78,6 +81,12 @@ impl CardinalityEstimator {
         Ok([low?, high?])
     }
 
+    /// Returns the high estimate of the rows of `node`, divided by the expected one.
+    pub fn estimate_growth_factor(&mut self, node: &Plan) -> Result<f64> {
+        let high_row_count = self.estimate_under(Assumption::High, |estimator| estimator.estimate_row_count(node))?;
+        Ok((high_row_count / self.estimate_row_count(node)?.max(1.0)).max(1.0))
+    }
+
     /// Returns the rows of the largest table below `node`, or its own if they are more. A key has no more values.
     #[recursive::recursive]
     pub fn estimate_unfiltered_row_count(&mut self, node: &Plan) -> Result<f64> {
@@ -98,7 +107,27 @@ impl CardinalityEstimator {
         let statistics = self.estimate_statistics(input)?;
         let row_count = self.estimate_row_count(input)?;
         let count_values = |key| count_distinct_values(key, &input.schema(), &statistics).unwrap_or(row_count);
-        Ok(keys.iter().map(count_values).product::<f64>().min(row_count).max(1.0))
+        let count = keys.iter().map(count_values).product::<f64>().min(row_count);
+        let origin_count = if keys.len() > 1 { self.count_values_in_children(keys, input)? } else { count };
+        Ok(count.min(origin_count).max(1.0))
+    }
+
+    /// Bounds the distinct values of `keys` by those in the children that they come from. Columns of a dimension table, or
+    /// of an aggregate's result, have no more combinations above a join than that input has rows.
+    #[recursive::recursive]
+    fn count_values_in_children(&mut self, keys: &[Expression], node: &Plan) -> Result<f64> {
+        let cache_key = (Arc::as_ptr(node).addr(), self.assumption, keys.to_vec());
+        if let Some(&count) = self.distinct_counts.get(&cache_key) {
+            return Ok(count);
+        }
+        let mut count = f64::INFINITY;
+        for child_keys in lower_keys(keys, node)? {
+            let pairs = std::iter::zip(child_keys, node.children());
+            count = count
+                .min(pairs.map(|(keys, child)| self.estimate_distinct_count(&keys, child)).product::<Result<_>>()?);
+        }
+        self.distinct_counts.insert(cache_key, count);
+        Ok(count)
     }
 
     /// Returns the number of tasks beyond which hash partitioning by `keys` leaves most of them empty.
@@ -146,7 +175,8 @@ impl CardinalityEstimator {
             let selectivity =
                 if self.assumption == Assumption::Low { estimate_low_selectivity(filter.predicate()) } else { 1.0 };
             row_count = Some(input_row_counts[0] * selectivity);
-        } else if SharedRows::find_in(node).is_some() {
+        } else if let Some(SharedRows(output)) = SharedRows::find_in(node) {
+            row_count = Some(input_row_counts[0].min(output.max_row_count));
             statistics.column_statistics.clone_from(&inputs[0].column_statistics);
         } else if let Some(projection) = node.downcast_ref::<ProjectionExec>() {
             for (column, expression) in std::iter::zip(&mut statistics.column_statistics, projection.expr()) {
@@ -198,13 +228,24 @@ impl CardinalityEstimator {
             row_count = Some(input_row_counts[usize::from(hint.has_right_build_side)]);
         } else if let Some(join) = node.downcast_ref::<HashJoinExec>() {
             let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
-            let key_count = self
-                .estimate_distinct_count(&left_keys, join.left())?
-                .max(self.estimate_distinct_count(&right_keys, join.right())?);
+            let key_counts = [
+                self.estimate_distinct_count(&left_keys, join.left())?,
+                self.estimate_distinct_count(&right_keys, join.right())?,
+            ];
+            let key_count = key_counts[0].max(key_counts[1]);
             let [left_row_count, right_row_count] = [input_row_counts[0], input_row_counts[1]];
             // Where distinct counts are unknown, assume that each row of the larger input has one match.
             let has_known_keys = key_count < left_row_count.max(right_row_count);
-            let pair_count = if has_known_keys { left_row_count * right_row_count / key_count } else { key_count };
+            let mut pair_count = if has_known_keys { left_row_count * right_row_count / key_count } else { key_count };
+            if self.assumption == Assumption::High && has_known_keys {
+                // The keys of the smaller input may include the most frequent one of the larger.
+                let (small_side, large_side) = if left_row_count <= right_row_count { (0, 1) } else { (1, 0) };
+                let repeated_row_count = input_row_counts[large_side] - key_counts[large_side];
+                let rows_per_key = input_row_counts[small_side] / key_counts[small_side];
+                pair_count = pair_count.max(FREQUENT_VALUE_FRACTION * repeated_row_count * rows_per_key);
+            } else if let Some(filter) = join.filter().filter(|_| self.assumption == Assumption::Low) {
+                pair_count *= estimate_low_selectivity(filter.expression());
+            }
             row_count = Some(count_join_rows(*join.join_type(), left_row_count, right_row_count, pair_count));
         } else if let Some(join) = node.downcast_ref::<NestedLoopJoinExec>() {
             let pair_count =

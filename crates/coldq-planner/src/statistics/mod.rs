@@ -1,6 +1,7 @@
 //! Estimates of row counts.
 
 mod cardinality;
+mod key_origins;
 mod list_lengths;
 
 pub(crate) use cardinality::CardinalityEstimator;

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::cost::{CostModel, SLICE_READ_SECONDS, estimate_transfer_seconds};
+use crate::cost::{CostModel, MAX_FAN_IN, SLICE_READ_SECONDS, estimate_transfer_seconds};
 
 pub const MAX_EXCHANGE_LEVEL_COUNT: u32 = 3;
 
@@ -13,6 +13,10 @@ pub const MAX_EXCHANGE_LEVEL_COUNT: u32 = 3;
 const SHARED_SECONDS_PER_READ: f64 = 5e-6;
 /// The same for a task: its commit, its polls, and its chance of being a straggler.
 const SHARED_SECONDS_PER_TASK: f64 = 5e-5;
+
+/// The same for a byte in memory that a relay reads and writes again: 57 ns of the workers' and the store's CPU time for
+/// each encoded byte, on 500 cores.
+const SHARED_SECONDS_PER_RELAYED_BYTE: f64 = 4.5e-11;
 
 /// A level waits for its slowest task. That adds this fraction of a stage's latency for each doubling of the consumers.
 const TAIL_FRACTION_PER_DOUBLING: f64 = 0.25;
@@ -40,10 +44,13 @@ pub(super) fn choose_levels(
         .flat_map(|level_count| enumerate_group_sizes(producer_count, level_count))
         .map(|group_sizes| create_levels(producer_count, consumer_count, &group_sizes))
         .filter(|levels| levels.iter().all(|level| level.reader_count <= max_reader_count))
-        .map(|levels| (estimate_seconds(cost_model, &levels, byte_count, pass_count), levels))
-        .min_by(|left, right| left.0.total_cmp(&right.0))
+        .map(|levels| {
+            let exceeds_fan_in = levels.iter().any(|level| level.group_size > MAX_FAN_IN);
+            (exceeds_fan_in, estimate_seconds(cost_model, &levels, byte_count, pass_count), levels)
+        })
+        .min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))
         .expect("merging all producers in the first level never needs more readers than consumers")
-        .1
+        .2
 }
 
 /// Lists the group sizes by level. After the first level a group size divides the source count, so that groups are equal.
@@ -90,7 +97,8 @@ fn estimate_seconds(cost_model: CostModel, levels: &[ExchangeLevel], byte_count:
             + reader_count * SHARED_SECONDS_PER_TASK
             + transfer_count * estimate_transfer_seconds(byte_count / reader_count)
     };
-    levels.iter().enumerate().map(estimate_level_seconds).sum()
+    let relay_seconds = (levels.len() - 1) as f64 * byte_count * SHARED_SECONDS_PER_RELAYED_BYTE;
+    relay_seconds + levels.iter().enumerate().map(estimate_level_seconds).sum::<f64>()
 }
 
 #[cfg(test)]
@@ -103,6 +111,9 @@ mod tests {
         assert_eq!(choose((64, 64), 64.0 * 100e6).len(), 1);
         assert_eq!(choose((2000, 1), 1e6).len(), 2);
         assert_eq!(choose((2000, 2000), 1e9).len(), 2);
+        assert_eq!(choose((600, 600), 600.0 * 100e6).len(), 1);
+        assert_eq!(choose((600, 600), 600.0 * 1e6).len(), 2);
+        assert!(choose((100_000, 1), 1e6).iter().all(|level| level.group_size <= MAX_FAN_IN));
         let levels = choose((2000, 2000), 2000.0 * 200e6);
         assert_eq!(levels.len(), 2);
         assert!(levels.iter().map(|level| level.group_size * level.reader_count).sum::<u32>() < 185_000);

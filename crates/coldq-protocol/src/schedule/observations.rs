@@ -3,7 +3,27 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::DataSize;
+use super::{ScheduledStage, StageKind};
+use crate::{DataSize, Stage, StageGraph};
+
+/// A decision measures about this many commits of a wider stage.
+const SAMPLE_TASK_COUNT: u32 = 2048;
+
+impl StageGraph {
+    /// Returns true if a decision that measures `producer` reads the summaries of its task `task_index`. The sample is
+    /// spread over all task indices. It has every task if a consumer needs a proof, or skips producers by their ranges.
+    pub fn is_task_sampled(&self, producer: &ScheduledStage, task_index: u32) -> bool {
+        let is_producer = |graph_index| producer.kind == StageKind::Program { graph_index };
+        let needs_all_commits = |stage: &Stage| {
+            let mut inputs = stage.inputs.iter().filter(|input| is_producer(input.stage_index));
+            stage.conditions.iter().any(|condition| is_producer(condition.stage_index))
+                || inputs.any(|input| input.is_required || input.has_key_ranges)
+        };
+        // Multiples of the golden ratio are evenly spread in every range of indices.
+        let position = u64::from(task_index.wrapping_mul(0x9E37_79B9)) * u64::from(producer.task_count);
+        position >> 32 < u64::from(SAMPLE_TASK_COUNT) || self.stages.iter().any(needs_all_commits)
+    }
+}
 
 /// What one commit reports about one output.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use super::exchange_levels::{ExchangeLevel, MAX_EXCHANGE_LEVEL_COUNT, choose_lev
 use super::partition_ranges::{PartitionRange, divide_by_weight, divide_evenly};
 use super::sizing::{Source, estimate_memory_bytes};
 use super::{InputRead, ScheduledInput, ScheduledOutput, ScheduledStage, StageKind};
-use crate::cost::estimate_transfer_seconds;
+use crate::cost::{MAX_FAN_IN, estimate_transfer_seconds};
 use crate::{Distribution, StageGraph};
 
 /// A decision task reads the commits of a stage whole if they have at most this size together. A single consumer then
@@ -35,11 +35,14 @@ impl Source<'_> {
         }
         let divides_slices = ranges.iter().any(|range| range.partitions.start % self.partitions_per_slice != 0);
         let min_level_count = 1 + u32::from(divides_slices);
-        let is_prefetched =
-            ranges.len() == 1 && self.get_measured_fraction() > 0.0 && size.byte_count <= MAX_PREFETCHED_BYTES / 2;
+        let is_prefetched = ranges.len() == 1
+            && self.producer_count <= MAX_FAN_IN
+            && self.get_measured_fraction() > 0.0
+            && size.byte_count <= MAX_PREFETCHED_BYTES / 2;
         let written_partition_count: usize = self.list_producer_partitions().map(|partitions| partitions.len()).sum();
-        let is_sparse =
-            written_partition_count as f64 / f64::from(self.output.partition_count) <= MAX_SPARSE_READ_COUNT;
+        let is_sparse = written_partition_count as f64 / f64::from(self.output.partition_count)
+            <= MAX_SPARSE_READ_COUNT
+            && self.producer_count.div_ceil(ranges.len() as u32) <= MAX_FAN_IN;
         let level_counts = match graph.exchange_level_count.map(|count| count.max(min_level_count)) {
             Some(level_count) => level_count..=level_count,
             None if is_prefetched || is_sparse => min_level_count..=min_level_count,

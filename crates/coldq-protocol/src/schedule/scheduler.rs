@@ -10,6 +10,7 @@ use super::timing::{
     MAX_NARROW_TASK_COUNT, MIN_RESIDENT_COUNT, are_sizes_known, count_staying_workers, is_launch_early,
 };
 use super::{InputRead, ScheduledInput, ScheduledOutput, ScheduledStage, StageKind};
+use crate::cost::MAX_FAN_IN;
 use crate::{Distribution, SizeCondition, Stage, StageGraph, StageInput};
 
 /// A function's time limit. It also keeps a wild estimate convertible to a duration.
@@ -112,7 +113,7 @@ impl<'a> Scheduler<'a> {
     fn create_decision(&self, deferred_stages: &[&Stage]) -> ScheduledStage {
         let graph_indices = deferred_stages.iter().flat_map(|stage| {
             let producer_indices = stage.inputs.iter().map(|input| input.stage_index);
-            producer_indices.chain(stage.condition.map(|condition| condition.stage_index))
+            producer_indices.chain(stage.conditions.iter().map(|condition| condition.stage_index))
         });
         let measured_stage_indices =
             graph_indices.filter_map(|index| Some(self.find_stage(index)?.0)).unique().collect();
@@ -131,7 +132,8 @@ impl<'a> Scheduler<'a> {
         if self.graph.is_result_stage(&kind) && (0..graph_index).any(|index| self.find_stage(index).is_none()) {
             return None;
         }
-        if !stage.condition.map_or(Some(true), |condition| self.evaluate_condition(condition))? {
+        let mut verdicts = stage.conditions.iter().map(|&condition| self.evaluate_condition(condition));
+        if !verdicts.find(|&verdict| verdict != Some(true)).unwrap_or(Some(true))? {
             return Some(ScheduledStage {
                 outputs: create_outputs(stage, 0.0),
                 ..ScheduledStage::new(kind, 0, Vec::new())
@@ -217,6 +219,7 @@ impl<'a> Scheduler<'a> {
             output: self.graph.get_output(input),
             stage_index,
             producer_count: producer.task_count,
+            commit_count: self.observations.count_commits(stage_index),
             partitions_per_slice: output.partitions_per_slice,
             estimated_size: output.estimated_size,
             observed: self.observations.get_output(stage_index, input.output_index),
@@ -247,7 +250,8 @@ impl<'a> Scheduler<'a> {
             return balance_partitions(sources, partition_count, task_count);
         }
         let divided_sources = sources.iter().filter(|source| source.is_divided_among_tasks());
-        create_equal_ranges(divided_sources.map(|source| source.producer_count).fold(1, u32::max).min(task_count))
+        let producer_count = divided_sources.map(|source| source.producer_count).fold(1, u32::max);
+        create_equal_ranges(task_count.clamp(producer_count.div_ceil(MAX_FAN_IN), producer_count))
     }
 
     fn should_defer(

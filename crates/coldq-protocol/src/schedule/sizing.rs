@@ -10,6 +10,8 @@ use crate::{DataSize, Distribution, Stage, StageInput, StageOutput};
 /// Bounds the computation per input row beyond the planner's estimate, which may be mostly fixed costs.
 const MAX_SECONDS_PER_EXTRA_ROW: f64 = 500e-9;
 const MIN_SECONDS_PER_ROW: f64 = 30e-9;
+/// Bounds the memory of a task whose rows compress well.
+const MAX_TASK_ROW_COUNT: f64 = 16e6;
 /// Decoding one slice of one producer, and passing it through the operators, however few its rows.
 const SECONDS_PER_SLICE: f64 = 15e-6;
 /// A stage of up to this many tasks runs on workers that are waiting already.
@@ -24,6 +26,8 @@ pub(super) struct Source<'a> {
     /// Of the scheduled producer.
     pub stage_index: u32,
     pub producer_count: u32,
+    /// Also counts the commits that are outside a sample, and so are not measured.
+    pub commit_count: u32,
     /// A task can read the producers directly if its range starts and ends at multiples of this, or at the last
     /// partition. It is 1 for a producer in the same phase, whose slices are chosen afterwards.
     pub partitions_per_slice: u32,
@@ -36,6 +40,14 @@ impl Source<'_> {
         match self.producer_count {
             0 => 1.0,
             producer_count => self.observed.producers.len() as f64 / f64::from(producer_count),
+        }
+    }
+
+    /// Returns 0 until a commit is measured.
+    pub fn get_committed_fraction(&self) -> f64 {
+        match self.get_measured_fraction() {
+            0.0 => 0.0,
+            fraction => fraction.max(f64::from(self.commit_count) / f64::from(self.producer_count.max(1))),
         }
     }
 
@@ -151,10 +163,12 @@ impl StageSize {
         let warm_model = CostModel {
             stage_latency_seconds: cost_model.stage_latency_seconds * WARM_LATENCY_FRACTION,
             max_task_count: cost_model.max_task_count.min(MAX_WARM_TASK_COUNT),
+            ..cost_model
         };
         let [task_count, warm_task_count] =
             [cost_model, warm_model].map(|model| model.choose_consumer_count(byte_count, compute_seconds));
-        u64::from(task_count.max(warm_task_count)).min(self.input_size.row_count).max(1) as u32
+        let bounded_count = cost_model.count_bounded_tasks(self.input_size.row_count as f64 / MAX_TASK_ROW_COUNT);
+        u64::from(task_count.max(warm_task_count).max(bounded_count)).min(self.input_size.row_count).max(1) as u32
     }
 }
 

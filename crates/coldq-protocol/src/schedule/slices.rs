@@ -13,6 +13,11 @@ use crate::{Distribution, Stage, StageGraph};
 pub const MAX_SHARED_ROWS_PER_SLICE: u64 = 16;
 /// Lets a decision choose up to this many direct consumers, and is a good first level for up to its square.
 const MIN_UNDECIDED_SLICE_COUNT: u32 = 64;
+/// Each slice adds a slot and a summary to every commit.
+const MAX_UNDECIDED_SLICE_COUNT: u32 = 2048;
+/// The slices of all producers of an uncertain input. With few large keys, finer slices separate more of them.
+const UNCERTAIN_SLICE_COUNT: u32 = 4096;
+const MAX_UNCERTAIN_SLICES_PER_PRODUCER: u32 = 256;
 
 /// Makes each slice as long as its readers in `stages`, and the `deferred_stages` of the graph, allow.
 pub(super) fn merge_slices(
@@ -71,6 +76,12 @@ fn choose_slice_length(
     let byte_count = estimate_memory_bytes(producer.outputs[output_index as usize].estimated_size);
     let levels = choose_levels(graph.cost_model, (producer.task_count, consumer.task_count), byte_count, 1, 1..=2);
     let may_be_direct = levels.len() == 1 || input.has_key_ranges;
-    let slice_count = MIN_UNDECIDED_SLICE_COUNT.max(if may_be_direct { consumer.task_count } else { 0 });
+    // The first of two levels needs a bucket for each square root of the consumers.
+    let planned_count = if may_be_direct { consumer.task_count } else { consumer.task_count.isqrt() * 4 / 3 };
+    let uncertain_count = match input.is_size_uncertain {
+        true => (UNCERTAIN_SLICE_COUNT / producer.task_count).min(MAX_UNCERTAIN_SLICES_PER_PRODUCER),
+        false => 0,
+    };
+    let slice_count = planned_count.max(uncertain_count).clamp(MIN_UNDECIDED_SLICE_COUNT, MAX_UNDECIDED_SLICE_COUNT);
     Some(1 << (output.partition_count / slice_count).max(1).ilog2())
 }

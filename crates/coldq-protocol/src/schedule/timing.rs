@@ -46,9 +46,10 @@ pub(super) fn are_sizes_known(
     };
     sources.iter().filter(|source| source.is_divided_among_tasks()).all(|source| {
         let is_minor = source.predict_size().row_count <= size.input_size.row_count / 4;
-        let may_be_estimated =
-            source.producer_count <= MAX_UNMEASURED_TASK_COUNT && (task_count <= MAX_UNMEASURED_TASK_COUNT || is_minor);
-        may_be_estimated || source.get_measured_fraction() >= choose_min_fraction(source)
+        let may_be_estimated = !source.input.is_size_uncertain
+            && source.producer_count <= MAX_UNMEASURED_TASK_COUNT
+            && (task_count <= MAX_UNMEASURED_TASK_COUNT || is_minor);
+        may_be_estimated || source.get_committed_fraction() >= choose_min_fraction(source)
     })
 }
 
@@ -59,7 +60,7 @@ pub(super) fn is_launch_early(cost_model: CostModel, task_count: u32, wait_secon
 
 /// Returns how many of the workers of `source`, the last input of a deferred stage, should stay for its `task_count` tasks.
 pub(super) fn count_staying_workers(source: &Source<'_>, task_count: u32, observations: &Observations) -> u32 {
-    match source.get_measured_fraction() {
+    match source.get_committed_fraction() {
         0.0 => source.producer_count.min(task_count).max(MAX_NARROW_TASK_COUNT),
         ..RELEASE_FRACTION => source.producer_count,
         _ if observations.elapsed_seconds > MAX_RESIDENT_STAGE_SECONDS => 0,
@@ -86,8 +87,11 @@ impl Observations {
             let is_nearly_committed = f64::from(self.count_commits(stage_index))
                 >= self.compute_launch_fraction() * f64::from(stage.task_count);
             let input_seconds = stage.inputs.iter().map(|input| remaining_seconds[input.stage_index as usize]);
-            let seconds =
-                input_seconds.fold(0.0, f64::max) + stage.estimated_task_seconds + cost_model.stage_latency_seconds;
+            let open_count = stage.task_count.saturating_sub(self.count_commits(stage_index));
+            let wave_count = f64::from(open_count.div_ceil(cost_model.worker_count.max(1)));
+            let seconds = input_seconds.fold(0.0, f64::max)
+                + wave_count * stage.estimated_task_seconds
+                + cost_model.stage_latency_seconds;
             remaining_seconds.push(if is_nearly_committed || stage.outputs.is_empty() { 0.0 } else { seconds });
         }
         remaining_seconds

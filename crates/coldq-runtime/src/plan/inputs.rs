@@ -112,7 +112,7 @@ impl Plan {
         let StageKind::Program { graph_index } = self.get_stage(stage_index).kind else { return 0 };
         let inputs = self.graph.stages.iter().flat_map(|stage| stage.inputs.iter().map(move |input| (stage, input)));
         let inputs = inputs.filter(|(_, input)| input.stage_index == graph_index);
-        inputs.min_by_key(|(stage, _)| stage.condition.is_some()).map_or(0, |(_, input)| input.output_index)
+        inputs.min_by_key(|(stage, _)| !stage.conditions.is_empty()).map_or(0, |(_, input)| input.output_index)
     }
 
     /// Returns the one task, and its input, that passes on the statistics in a slice, so that the final task counts them

@@ -60,7 +60,8 @@ impl Worker {
         let watches = try_join_all(watches.collect_vec());
         drop(sender);
         let reads = receiver.map(async |(producer, commit): (TaskId, FoundCommit)| {
-            let is_measured = measured_stage_indices.contains(&producer.stage_index);
+            let is_measured = measured_stage_indices.contains(&producer.stage_index)
+                && plan.graph.is_task_sampled(plan.get_stage(producer.stage_index), producer.task_index);
             Ok((producer, if is_measured { self.read_summaries(producer, commit).await? } else { Vec::new() }))
         });
         let mut batches =
