@@ -104,7 +104,7 @@ pub async fn plan_query_into(
     let scans = summarize_scans(&plan)?;
     let cost_model = CostModel {
         worker_count: options.worker_count.unwrap_or(options.cost_model.worker_count),
-        max_task_count: options.cost_model.max_task_count.max(options.worker_count.unwrap_or(0)),
+        max_task_count: options.worker_count.unwrap_or(options.cost_model.get_wave_width()),
         ..options.cost_model
     };
     let widest_scan_seconds = options.worker_count.map(|_| scans.largest_scan_seconds).filter(|&seconds| seconds > 0.0);

@@ -39,8 +39,8 @@ const MIN_HASH_PARTITION_COUNT: u32 = 8192;
 /// The same for wider stages. The rows of one scan task can fill several consumers.
 const PARTITIONS_PER_TASK: u32 = 4;
 /// An input is measured if its high estimate exceeds the expected one by this many rows for each second of a stage's
-/// latency: by default 4 million rows, for which one task needs several times as long as a decision takes.
-const UNCERTAIN_ROWS_PER_SECOND: f64 = 16e6;
+/// latency: by default 2 million rows, for which one task needs several times as long as a decision takes.
+const UNCERTAIN_ROWS_PER_SECOND: f64 = 8e6;
 /// A stage that is too narrow by less than this factor is left to divide its tasks.
 const MIN_UNCERTAIN_GROWTH_FACTOR: f64 = 4.0;
 
