@@ -16,6 +16,8 @@ const HANDOFF_SECONDS: f64 = 0.1;
 const STRAGGLER_SECONDS: f64 = 0.03;
 /// A worker's first read, its last commit and its exit.
 const WORKER_SECONDS: f64 = 0.2;
+/// From the end of a task to the start of the one that takes its slot in the next wave.
+const COLD_START_SECONDS: f64 = 0.35;
 /// The workers that stay until the outcome exists, and the time in which they then delete scratch.
 const COORDINATOR_COUNT: u32 = 3;
 const CLEANUP_SECONDS: f64 = 0.3;
@@ -50,20 +52,22 @@ pub struct QueryEstimate {
 pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary) -> QueryEstimate {
     let bytes_scanned = scans.byte_count;
     let stages = &schedule_from_estimates(graph);
-    let worker_count = stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
+    let worker_count = count_workers(graph, stages);
     let mut finish_seconds: Vec<f64> = Vec::new();
     for stage in stages {
         let arrivals = stage.inputs.iter().map(|input| finish_seconds[input.stage_index as usize] + HANDOFF_SECONDS);
-        let read_seconds = f64::from(count_slice_reads(stage)) * SLICE_READ_SECONDS;
-        finish_seconds.push(arrivals.fold(0.0, f64::max) + read_seconds + stage.estimated_task_seconds);
+        finish_seconds.push(arrivals.fold(0.0, f64::max) + estimate_stage_seconds(stage, worker_count));
     }
     let work_seconds = finish_seconds.iter().copied().fold(0.0, f64::max);
     let straggler_seconds = STRAGGLER_SECONDS * f64::from(worker_count).ln().powi(2);
     let mut usage = match worker_count {
-        1 => estimate_lone_worker_usage(work_seconds, bytes_scanned),
+        1 if stages.iter().all(|stage| stage.task_count <= 1) => {
+            estimate_lone_worker_usage(work_seconds, bytes_scanned)
+        }
         _ => estimate_parallel_usage(stages, worker_count, &finish_seconds, straggler_seconds, bytes_scanned),
     };
-    usage.retrieval_dollars = scans.retrieval_dollars * usage.invocation_count as f64 / f64::from(worker_count);
+    let is_raced = worker_count == 1 && work_seconds <= MAX_RACED_SECONDS;
+    usage.retrieval_dollars = scans.retrieval_dollars * if is_raced { 2.0 } else { 1.0 };
     let exchange_outputs =
         stages.iter().filter(|stage| !graph.is_result_stage(&stage.kind)).flat_map(|stage| &stage.outputs);
     QueryEstimate {
@@ -78,6 +82,19 @@ pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary) -> QueryEs
     }
 }
 
+fn count_workers(graph: &StageGraph, stages: &[ScheduledStage]) -> u32 {
+    stages.iter().map(|stage| stage.task_count).fold(1, u32::max).min(graph.cost_model.get_wave_width())
+}
+
+fn count_waves(stage: &ScheduledStage, worker_count: u32) -> f64 {
+    stage.task_count.div_ceil(worker_count).max(1).into()
+}
+
+fn estimate_stage_seconds(stage: &ScheduledStage, worker_count: u32) -> f64 {
+    let task_seconds = f64::from(count_slice_reads(stage)) * SLICE_READ_SECONDS + stage.estimated_task_seconds;
+    task_seconds + (count_waves(stage, worker_count) - 1.0) * (task_seconds + COLD_START_SECONDS + WORKER_SECONDS)
+}
+
 fn count_exchange_levels(graph: &StageGraph, stages: &[ScheduledStage]) -> u32 {
     let has_exchange = graph.stages.iter().any(|stage| stage.list_inputs(Distribution::Partitioned).next().is_some());
     let chains = stages.chunk_by(|left, right| left.kind == right.kind);
@@ -87,18 +104,18 @@ fn count_exchange_levels(graph: &StageGraph, stages: &[ScheduledStage]) -> u32 {
 
 fn estimate_scan_dollars(graph: &StageGraph, bytes_scanned: u64) -> f64 {
     let create_stage = |(graph_index, stage): (u32, &Stage)| {
-        (
-            ScheduledStage::new(StageKind::Program { graph_index }, stage.task_count, Vec::new()),
-            stage.estimated_task_seconds,
-        )
+        let mut scheduled = ScheduledStage::new(StageKind::Program { graph_index }, stage.task_count, Vec::new());
+        scheduled.estimated_task_seconds = stage.estimated_task_seconds;
+        scheduled
     };
     let scans =
         (0..).zip(&graph.stages).filter(|(_, stage)| stage.inputs.is_empty() || !stage.task_parameters.is_empty());
     // A scan that depends on committed rows may not run.
     let scans =
         scans.filter(|(_, stage)| stage.conditions.is_empty() && !stage.inputs.iter().any(|input| input.is_required));
-    let (stages, seconds): (Vec<_>, Vec<_>) = scans.map(create_stage).unzip();
-    let worker_count = stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
+    let stages = Vec::from_iter(scans.map(create_stage));
+    let worker_count = count_workers(graph, &stages);
+    let seconds = Vec::from_iter(stages.iter().map(|stage| estimate_stage_seconds(stage, worker_count)));
     estimate_parallel_usage(&stages, worker_count, &seconds, 0.0, bytes_scanned).compute_cost_dollars()
 }
 
@@ -140,7 +157,10 @@ fn estimate_parallel_usage(
         // Beyond the resident workers, each stage gets new ones unless its inputs are near.
         let launched_seconds: f64 = stages
             .clone()
-            .map(|(stage, _)| stage.estimated_task_seconds + WORKER_SECONDS + get_wait_seconds(stage))
+            .map(|(stage, _)| {
+                let task_count = f64::from((stage.task_count - worker_index).div_ceil(worker_count));
+                task_count * (stage.estimated_task_seconds + WORKER_SECONDS) + get_wait_seconds(stage)
+            })
             .sum();
         let ends = stages.map(|(stage, seconds)| seconds + get_wait_seconds(stage));
         let resident_seconds = ends.fold(0.0, f64::max) + WORKER_SECONDS;
@@ -156,9 +176,11 @@ fn estimate_parallel_usage(
     let write_count = sum_over_tasks(|_| WRITES_PER_TASK)
         + WRITES_PER_WORKER_SECOND * worker_seconds / if worker_count > 1000 { 2.0 } else { 1.0 }
         + WRITES_PER_QUERY_SECOND * query_seconds;
+    // In waves, each task is an invocation.
+    let queued_task_count: u32 = stages.iter().map(|stage| stage.task_count.saturating_sub(worker_count)).sum();
     Usage {
         worker_seconds,
-        invocation_count: worker_count.into(),
+        invocation_count: (worker_count + queued_task_count).into(),
         read_request_count: read_count as u64,
         write_request_count: write_count as u64,
         ..Usage::default()

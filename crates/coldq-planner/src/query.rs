@@ -102,11 +102,8 @@ pub async fn plan_query_into(
     let (plan, matched_file_keys) = remove_matched_files(plan)?;
     let plan = PHYSICAL_PASSES.iter().try_fold(plan, |plan, run_pass| run_pass(plan))?;
     let scans = summarize_scans(&plan)?;
-    let cost_model = CostModel {
-        worker_count: options.worker_count.unwrap_or(options.cost_model.worker_count),
-        max_task_count: options.worker_count.unwrap_or(options.cost_model.get_wave_width()),
-        ..options.cost_model
-    };
+    let worker_count = options.worker_count.unwrap_or(options.cost_model.worker_count);
+    let cost_model = CostModel { worker_count, ..options.cost_model };
     let widest_scan_seconds = options.worker_count.map(|_| scans.largest_scan_seconds).filter(|&seconds| seconds > 0.0);
     let mut distributor = Distributor::new(cost_model, widest_scan_seconds, options.inspect_fragment);
     distributor.measures_sort_input = options.measures_sort_input;

@@ -172,6 +172,20 @@ impl TableScanExec {
     }
 
     /// Returns the bytes and rows that executions of this node have read.
+    /// Returns true if a limit or a top-k threshold may let a task skip most of its splits.
+    pub fn may_stop_early(&self) -> bool {
+        self.definition.limit.is_some() || self.definition.top_rows.is_some()
+    }
+
+    /// Returns true if the splits are divided evenly among any number of tasks.
+    pub fn is_balanced(&self) -> bool {
+        matches!(self.distribution, Distribution::Balanced)
+    }
+
+    pub fn is_replicated(&self) -> bool {
+        matches!(self.distribution, Distribution::Replicated)
+    }
+
     pub fn get_counters(&self) -> &ScanCounters {
         &self.counters
     }

@@ -139,7 +139,7 @@ impl Distributor {
         if task_count == 1 || (memory_task_count > task_count && !has_small_groups) {
             return Ok(None);
         }
-        let task_count = memory_task_count.min(self.cost_model.max_task_count).max(task_count);
+        let task_count = self.cost_model.count_bounded_tasks(memory_task_count.into()).max(task_count);
         let groups = Groups { input, keys: &keys, has_small_groups, allows_key_ranges: true };
         self.scan_whole_groups(groups, &source, task_count)
     }

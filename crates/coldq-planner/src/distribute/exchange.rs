@@ -77,7 +77,7 @@ impl Distributor {
         let is_size_uncertain = routing.partition_count > 1 && self.is_size_uncertain(&relation);
         let mut sources = Vec::new();
         for fragment in relation.fragments {
-            let output = self.stages.add_output(fragment, routing.clone());
+            let output = self.stages.add_output(self.bound_output_size(fragment)?, routing.clone());
             let has_key_ranges = !matches!(routing.partitioner, Partitioner::Hash(_));
             let source =
                 StageInput { has_key_ranges, is_size_uncertain, ..output.create_input(Distribution::Partitioned) };

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use coldq_csv::CsvScan;
-use coldq_fragment::{Operator, Plan};
+use coldq_fragment::{ExchangeInput, Operator, Plan};
 use coldq_operators::asof::AsofJoinExec;
+use coldq_protocol::Distribution;
 use coldq_protocol::cost::CostModel;
 use coldq_scan::{SortAdvice, TableScanExec};
 use datafusion::arrow::array::make_comparator;
@@ -21,6 +22,8 @@ use crate::distribute::{Distributor, RequiredProperties};
 const SCAN_BYTES_PER_SECOND: f64 = 3.0 * LINK_BYTES_PER_SECOND;
 /// A task that reads more outlasts its burst allowance, and then mostly waits for its link.
 const MAX_TASK_SCAN_BYTES: f64 = 400e6;
+/// The size in memory of the rows that a task sends to an exchange. It holds them encoded until it commits.
+const MAX_TASK_OUTPUT_BYTES: f64 = 1e9;
 /// The share of each small file or row group in the latency of overlapping requests.
 const SECONDS_PER_SPLIT: f64 = 0.002;
 
@@ -34,6 +37,28 @@ pub(crate) fn estimate_scan_seconds(scan: &TableScanExec) -> f64 {
     let column_count = scan.schema().fields().len() as f64 + 1.0;
     scan.get_byte_count() as f64 / SCAN_BYTES_PER_SECOND
         + scan.get_row_count() as f64 * column_count * DECODE_SECONDS_PER_VALUE
+}
+
+/// A scan that may skip most of its splits gets no waves for them, whose tasks would have nothing to read.
+fn estimate_min_scanned_bytes(scan: &TableScanExec) -> u64 {
+    let selectivity: f64 = scan.list_join_filters().iter().map(|filter| filter.low_selectivity).product();
+    if scan.may_stop_early() { 0 } else { (scan.get_byte_count() as f64 * selectivity) as u64 }
+}
+
+/// Returns true if the tasks of `rows` differ only in their shares of one table, so that any number of them is right.
+fn has_free_width(rows: &Fragment) -> Result<bool> {
+    let (mut scan_count, mut has_divided_input) = (0, false);
+    rows.plan.apply(|node| {
+        if let Some(scan) = node.downcast_ref::<TableScanExec>() {
+            scan_count += u32::from(scan.is_balanced() && scan.list_join_filters().is_empty());
+            has_divided_input |= !scan.is_balanced() && !scan.is_replicated();
+        } else if let Some(input) = ExchangeInput::find_in(node) {
+            has_divided_input |=
+                input.get_sources().iter().any(|source| source.distribution != Distribution::Broadcast);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(rows.is_splittable && rows.stage_index.is_none() && scan_count == 1 && !has_divided_input)
 }
 
 /// Fetching overlaps parsing.
@@ -95,13 +120,20 @@ impl Distributor {
         let scan_seconds = scans.iter().map(|scan| estimate_scan_seconds(scan));
         let request_seconds = scans.iter().map(|scan| estimate_request_seconds(scan));
         let work_seconds = scan_seconds.clone().chain(request_seconds).sum::<f64>() + later_seconds;
-        let byte_count = scans.iter().map(|scan| scan.get_byte_count()).sum();
+        let byte_count = scans.iter().map(|scan| estimate_min_scanned_bytes(scan)).sum();
         self.choose_reader_count(scan_seconds.fold(0.0, f64::max), work_seconds)
             .max(self.count_bounded_readers(byte_count))
     }
 
     pub fn count_bounded_readers(&self, byte_count: u64) -> u32 {
         self.cost_model.count_bounded_tasks(byte_count as f64 / MAX_TASK_SCAN_BYTES)
+    }
+
+    /// Gives a scan more tasks if each would send more to an exchange than a worker can buffer.
+    pub fn bound_output_size(&self, rows: Fragment) -> Result<Fragment> {
+        let task_count = self.cost_model.count_bounded_tasks(rows.byte_count / MAX_TASK_OUTPUT_BYTES);
+        let is_widened = task_count > rows.task_count && has_free_width(&rows)?;
+        Ok(if is_widened { Fragment { task_count, ..rows } } else { rows })
     }
 
     /// `work_seconds` includes `scan_seconds`, the time of the tasks' largest scan.

@@ -6,6 +6,7 @@
 use coldq_fragment::Operator;
 use coldq_operators::cells::{CellTree, RouteToCells, SelectCell, ShiftRange};
 use coldq_operators::window::FrameExtent;
+use coldq_protocol::cost::MAX_WORKER_COUNT;
 use datafusion::error::Result;
 
 use super::across_cells::CellWindows;
@@ -58,8 +59,9 @@ impl Distributor {
         let Some(shifts) = windows.find_shifts() else { return Ok(None) };
         let row_count =
             self.estimator.estimate_row_count(&scan.source.plan)?.max(scan.get_row_count().min(MAX_ASSUMED_ROW_COUNT));
-        let cell_count =
-            scan.limit_cell_count(((row_count / LONG_FRAME_CELL_ROW_COUNT) as u32).min(self.cost_model.max_task_count));
+        // Each cell reads the summaries of the others, so their total size grows with the square of the cell count.
+        let max_cell_count = self.cost_model.max_task_count.min(MAX_WORKER_COUNT);
+        let cell_count = scan.limit_cell_count(((row_count / LONG_FRAME_CELL_ROW_COUNT) as u32).min(max_cell_count));
         Ok((cell_count > tree.get_cell_count() && !is_overlap_within(scan, tree, shifts, 1.0)?).then_some(cell_count))
     }
 
