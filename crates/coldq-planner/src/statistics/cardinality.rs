@@ -29,6 +29,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::physical_plan::unnest::UnnestExec;
 
 use crate::columns::get_column_index;
 use crate::distribute::aggregate::find_raw_aggregate;
@@ -36,6 +37,7 @@ use crate::distribute::shared_rows::SharedRows;
 use crate::join_columns::JoinColumns;
 use crate::physical::band::{BandAggregation, detect_band_join};
 use crate::statistics::key_origins::lower_keys;
+use crate::statistics::list_lengths::estimate_list_length;
 use crate::time_bounds::get_integer_literal;
 
 /// Assumed for a leaf without statistics, such as a generated series.
@@ -184,6 +186,8 @@ impl CardinalityEstimator {
                 column.distinct_count =
                     distinct_count.map_or(Precision::Absent, |count| Precision::Inexact(count as usize));
             }
+        } else if let Some(unnest) = node.downcast_ref::<UnnestExec>() {
+            row_count = Some(input_row_counts[0] * estimate_list_length(unnest, 1.0)?);
         } else if node.is::<DataSourceExec>() {
             for column in &mut statistics.column_statistics {
                 column.distinct_count = statistics.num_rows.to_inexact();

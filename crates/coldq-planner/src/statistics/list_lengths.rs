@@ -1,4 +1,4 @@
-//! Estimates the lengths of unnested lists, for which the other row counts assume one element.
+//! Estimates the lengths of unnested lists. Row counts assume one element where the query does not show the length.
 
 use coldq_fragment::{Expression, Plan};
 use coldq_functions::row_order::ELEMENT_INDEX_PREFIX;
@@ -18,7 +18,7 @@ use crate::time_bounds::get_integer_literal;
 /// Assumed for a list whose length the query does not show.
 const UNKNOWN_LIST_LENGTH: f64 = 10_000.0;
 
-/// Returns a high estimate of the factor by which the lists that are unnested at the top of `plan` multiply its rows.
+/// Returns a high estimate of the factor by which lists of unknown length, unnested at the top of `plan`, multiply its rows.
 #[recursive::recursive]
 pub(crate) fn estimate_unnest_factor(plan: &Plan) -> Result<f64> {
     let source = RowPipeline::decompose(plan)?.source;
@@ -27,14 +27,20 @@ pub(crate) fn estimate_unnest_factor(plan: &Plan) -> Result<f64> {
         return source.children().into_iter().map(estimate_unnest_factor).product();
     }
     let Some(unnest) = source.downcast_ref::<UnnestExec>() else { return Ok(1.0) };
+    let factor = estimate_list_length(unnest, UNKNOWN_LIST_LENGTH)? / estimate_list_length(unnest, 1.0)?;
+    Ok(factor * estimate_unnest_factor(unnest.input())?)
+}
+
+/// Returns the rows that `unnest` emits for each input row, at least 1.
+pub(super) fn estimate_list_length(unnest: &UnnestExec, unknown_length: f64) -> Result<f64> {
     let (schema, columns) = (unnest.input().schema(), RowPipeline::decompose(unnest.input())?.columns);
     let lengths = unnest
         .list_column_indices()
         .iter()
         .map(|list| list.index_in_input_schema)
         .filter(|&index| !schema.field(index).name().starts_with(ELEMENT_INDEX_PREFIX))
-        .map(|index| find_list_length(&columns[index]).unwrap_or(UNKNOWN_LIST_LENGTH));
-    Ok(lengths.fold(1.0, f64::max) * estimate_unnest_factor(unnest.input())?)
+        .map(|index| find_list_length(&columns[index]).unwrap_or(unknown_length));
+    Ok(lengths.fold(1.0, f64::max))
 }
 
 fn find_list_length(list: &Expression) -> Option<f64> {
