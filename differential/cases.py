@@ -28,6 +28,8 @@ WAVE_CASE_INTERVAL = 5
 FIRST_REWRITE_CASE = 10**9
 # In one of this many cases, at most three tasks run at once. A fourth of those are divided too.
 WAVE_CASE_INTERVAL = 5
+# As many others get tasks of at most 8 kB of scan or 320 rows, and so more tasks than workers.
+TASK_SIZE_FACTOR = 2e-5
 MAX_RESULT_ROW_COUNT = 200_000
 # `None` stands for default options. Only an exchange of more than 16 tasks is sized at run time.
 WORKER_COUNT_WEIGHTS = {None: 22, 1: 4, 2: 20, 3: 22, 4: 13, 5: 7, 8: 5, 13: 1, 18: 5, 27: 1}
@@ -183,8 +185,8 @@ class RandomDataset:
         cloud = self.cloud.with_policy(forces_division=case.number % DIVIDED_CASE_INTERVAL == 1)
         if case.number % WAVE_CASE_INTERVAL == 2:
             cloud = cloud.with_policy(max_running_task_count=1 + case.number % 3)
-        if case.number % WAVE_CASE_INTERVAL == 2:
-            cloud = cloud.with_policy(max_running_task_count=1 + case.number % 3)
+        elif case.number % WAVE_CASE_INTERVAL == 3 and "--workers" in case.options:
+            cloud = cloud.with_task_size_factor(TASK_SIZE_FACTOR)
         try:
             actual = cloud.run_query(case.sql, *case.options, "--time-zone", case.time_zone).table
         except CommandError as error:

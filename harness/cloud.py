@@ -62,6 +62,11 @@ class Cloud:
         policy = {**json.loads(self.variables.get("COLDQ_POLICY", "{}")), **fields}
         return replace(self, variables={**self.variables, "COLDQ_POLICY": json.dumps(policy)})
 
+    def with_task_size_factor(self, factor: float) -> "Cloud":
+        """Returns the same cloud, which plans small tables like large ones, with task bounds scaled by `factor`."""
+        cost_model = {**json.loads(SMALL_TABLE_COST_MODEL), "task_size_factor": factor}
+        return replace(self, variables={**self.variables, "COLDQ_COST_MODEL": json.dumps(cost_model)})
+
     def get_variables(self, arguments: Sequence[Argument]) -> Mapping[str, str]:
         """Returns the environment of a `coldq` command with `arguments`."""
         is_scaled = self.scales_plans and "--workers" in arguments

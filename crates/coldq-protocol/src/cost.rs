@@ -36,6 +36,8 @@ pub struct CostModel {
     pub max_task_count: u32,
     /// The most tasks that a stage gets to finish sooner. It gets more only to bound their size, and they run in waves.
     pub worker_count: u32,
+    /// Multiplies every bound on the size of a task. With a smaller value, small tables run in waves.
+    pub task_size_factor: f64,
 }
 
 impl Default for CostModel {
@@ -45,8 +47,12 @@ impl Default for CostModel {
 }
 
 impl CostModel {
-    pub const DEFAULT: Self =
-        Self { stage_latency_seconds: 0.25, max_task_count: MAX_TASK_COUNT, worker_count: MAX_WORKER_COUNT };
+    pub const DEFAULT: Self = Self {
+        stage_latency_seconds: 0.25,
+        max_task_count: MAX_TASK_COUNT,
+        worker_count: MAX_WORKER_COUNT,
+        task_size_factor: 1.0,
+    };
 
     /// Returns the most tasks of a stage that runs in one wave.
     pub fn get_wave_width(self) -> u32 {
@@ -55,7 +61,7 @@ impl CostModel {
 
     /// Returns the task count of a stage whose input is `relative_size` times the bound of one task. Waves are full.
     pub fn count_bounded_tasks(self, relative_size: f64) -> u32 {
-        let width = f64::from(self.get_wave_width());
+        let (relative_size, width) = (relative_size / self.task_size_factor, f64::from(self.get_wave_width()));
         let wave_count = (relative_size / (WAVE_TOLERANCE * width)).ceil();
         let task_count = if relative_size <= width { relative_size.ceil() } else { wave_count * width };
         (task_count as u32).min(self.max_task_count).max(1)

@@ -44,7 +44,7 @@ pub struct QuerySettings {
     /// Read this dataset version [default: the latest]
     #[arg(long, value_name = "N")]
     pub dataset_version: Option<u64>,
-    /// Width of the widest stages [default: sized from the work]
+    /// Most tasks of a stage that run at once [default: sized from the work]
     #[arg(long = "workers", value_name = "N")]
     worker_count: Option<u32>,
     /// Levels of every exchange, 1 to 3 [default: chosen by cost]

@@ -135,11 +135,11 @@ impl Distributor {
         let Some(source) = CellSource::detect(input)? else { return Ok(None) };
         let task_count = self.choose_cell_count(&[&source], row_count * required.seconds_per_row);
         let byte_count = row_count * estimate_row_bytes(&aggregate.schema());
-        let memory_task_count = (byte_count / (2.0 * MAX_TASK_INPUT_BYTES)).ceil() as u32;
+        let memory_task_count = self.cost_model.count_bounded_tasks(byte_count / (2.0 * MAX_TASK_INPUT_BYTES));
         if task_count == 1 || (memory_task_count > task_count && !has_small_groups) {
             return Ok(None);
         }
-        let task_count = self.cost_model.count_bounded_tasks(memory_task_count.into()).max(task_count);
+        let task_count = memory_task_count.max(task_count);
         let groups = Groups { input, keys: &keys, has_small_groups, allows_key_ranges: true };
         self.scan_whole_groups(groups, &source, task_count)
     }

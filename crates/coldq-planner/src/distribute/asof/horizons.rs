@@ -58,9 +58,9 @@ impl Join<'_> {
     }
 
     /// Returns the number of cells of `scan` with which each holds all its left rows at once, if there are about `cell_count`.
-    pub(super) fn count_cells_for_memory(&self, scan: &CellScan, cell_count: u32) -> u32 {
+    pub(super) fn count_cells_for_memory(&self, scan: &CellScan, cell_count: u32) -> f64 {
         if self.specification.is_left_larger {
-            return 1;
+            return 0.0;
         }
         let cells_per_key = if scan.extents.is_sorted_by_key { 1.0 } else { f64::from(cell_count) };
         let estimate_copied_share = |(earlier, later): (i64, i64)| {
@@ -71,7 +71,7 @@ impl Join<'_> {
         let probe_count = self.specification.probes.len();
         let copy_bytes = estimate_byte_count(self.node.get_left(), 1.0) + (INDEX_BYTES_PER_PROBE * probe_count) as f64;
         let row_bytes = copy_count * copy_bytes + (INDEX_BYTES_PER_LOCAL_PROBE * probe_count) as f64;
-        (self.left_row_count * row_bytes / MAX_LEFT_BYTES_PER_CELL).ceil() as u32
+        self.left_row_count * row_bytes / MAX_LEFT_BYTES_PER_CELL
     }
 
     /// Returns the left rows with probes in several cells of `tree`: all, and those of the most frequent key.

@@ -200,10 +200,8 @@ impl Distributor {
             let extents: Vec<_> = left_scan.iter().chain([&scan]).map(|scan| &scan.extents).collect();
             let seconds = join.estimate_compute_seconds() + join.estimate_index_seconds(&scan);
             let task_count = self.choose_asof_task_count(&join, &sources, seconds);
-            let cell_count = self
-                .cost_model
-                .count_bounded_tasks(join.count_cells_for_memory(&scan, task_count).into())
-                .max(task_count);
+            let cell_count =
+                self.cost_model.count_bounded_tasks(join.count_cells_for_memory(&scan, task_count)).max(task_count);
             let (tree, subtrees) = build_subdivided_cells(&extents, scan.limit_cell_count(cell_count))?;
             // Sampled cells support one probe only.
             if specification.probes.len() > 1 || scan.is_cheaper_in_place(&tree, NO_SHIFT, SAMPLING_STAGE_COUNT)? {
