@@ -6,6 +6,7 @@ Does coldq answer the analysts' queries over months and years on 14 TB, correctl
 wide queries failed. One machine cannot answer this: the archive needs 19 TB of disk with 8 + 3 coding, which is at least 900 of the small machines, and the failures came from 1,000 peers and 2,000 workers.
 
 A rehearsal on 16 machines, each with the same bytes as in the large run, first answers whether the script works, whether the store works with nearly full disks, and which queries fail at that density.
+A second, on 64 machines with 64 days, asks whether division, waves and the store's new transfer window hold where the network uses the cores. The window acts only with many peers.
 
 ## Method
 
