@@ -22,7 +22,6 @@ from harness.reference import Reference, find_ordered_columns
 CASES_PER_DATASET = 50
 # In one of this many cases, every task that can be divided runs as pieces.
 DIVIDED_CASE_INTERVAL = 4
-# In one of this many cases, so few tasks run at once that the wider stages run in waves.
 # Cases from this number on have the shapes of rewrites.py.
 FIRST_REWRITE_CASE = 10**9
 # In one of this many cases, at most three tasks run at once. A fourth of those are divided too.

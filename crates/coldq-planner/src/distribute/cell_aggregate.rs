@@ -97,7 +97,7 @@ impl Distributor {
             }
             let (tree, shifts) = (build_cell_tree(&[&table.extents], task_count)?, [ShiftRange::NONE]);
             let saved_seconds = ((group_count * stream_count).min(row_count) - group_count) * state_seconds;
-            if table.estimate_wasted_seconds(&tree, &shifts)? * f64::from(task_count)
+            if table.estimate_wasted_seconds(&tree.assign_extents(&table.extents, &shifts)?)[1] * f64::from(task_count)
                 < saved_seconds.min(MAX_WASTED_SCAN_SHARE * estimate_scan_seconds(&scan))
             {
                 let rows = self.scan_cells(&table, &tree, &shifts, PieceRows::Divided)?;
@@ -155,7 +155,7 @@ impl Distributor {
         let Groups { input, keys, has_small_groups, allows_key_ranges } = groups;
         let choose_key =
             |keys: &[Expression]| choose_cell_key(&source.table, keys).map(|index| Arc::clone(&keys[index]));
-        let mut candidates = Vec::new();
+        let (mut candidates, mut key_range_candidates) = (Vec::new(), Vec::new());
         for (index, time) in keys.iter().enumerate() {
             let scan_time =
                 split_shift(&substitute_columns(time, &source.table.columns)?, &source.table.scan.schema()).0;
@@ -165,24 +165,26 @@ impl Distributor {
             let time_count = self.estimator.estimate_distinct_count(&keys[index..=index], input)?.max(bound_count);
             let is_bucket = time.data_type(&input.schema())?.is_temporal();
             let min_time_count = if is_bucket { MIN_BUCKETS_PER_CELL } else { MIN_TIMES_PER_CELL };
+            let key = choose_key(&[&keys[..index], &keys[index + 1..]].concat());
             if time_count >= min_time_count * f64::from(task_count) {
-                let key = choose_key(&[&keys[..index], &keys[index + 1..]].concat());
                 candidates.push((CellColumns { key, time: Arc::clone(time) }, true));
+            } else if is_bucket && bound_count > 1.0 && key.is_some() {
+                // Key ranges within each period, such as a day, do not open a file of every period.
+                key_range_candidates.push((CellColumns { key, time: Arc::clone(time) }, false));
             }
         }
-        candidates.extend(
-            choose_key(keys)
-                .filter(|_| allows_key_ranges)
-                .map(|key| (CellColumns { key: Some(key), time: lit(0_i64) }, false)),
-        );
+        key_range_candidates
+            .extend(choose_key(keys).map(|key| (CellColumns { key: Some(key), time: lit(0_i64) }, false)));
+        candidates.extend(key_range_candidates.into_iter().filter(|_| allows_key_ranges));
         let has_known_sizes = source.table.scan.get_splits().len() >= MIN_SPLITS_PER_CELL * task_count as usize;
-        for (columns, has_time) in candidates {
-            let is_divisible = has_time && (has_small_groups || columns.time.data_type(&input.schema())?.is_temporal());
+        for (columns, has_many_times) in candidates {
+            let is_divisible =
+                has_many_times && (has_small_groups || columns.time.data_type(&input.schema())?.is_temporal());
             let Some(scan) = CellScan::detect_computed_time(input, &columns)? else { continue };
             let is_sorted_by_whole_key =
                 scan.extents.is_sorted_by_key && scan.scan_columns.key.iter().flat_map(collect_columns).count() == 1;
             if !(is_divisible || has_known_sizes)
-                || !(has_time || is_sorted_by_whole_key)
+                || !(has_many_times || is_sorted_by_whole_key)
                 || scan.is_scattered(task_count)?
             {
                 continue;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, SelectPiece, ShiftRange, Subcells};
-use coldq_protocol::cost::CostModel;
+use coldq_protocol::cost::{CostModel, SLICE_READ_SECONDS};
 use coldq_scan::{FREQUENT_VALUE_FRACTION, TableScanExec, TaskAssignment};
 use datafusion::arrow::array::{Array, AsArray, make_comparator};
 use datafusion::arrow::compute::{SortOptions, cast};
@@ -213,22 +213,27 @@ impl CellScan {
             estimate_transfer_seconds(cell_row_count * estimate_row_bytes(&self.source.plan.schema()));
         let exchange_seconds = transfer_seconds + f64::from(stage_count) * CostModel::DEFAULT.stage_latency_seconds;
         // An exchange would also send a row to the cell of each of several shifts.
-        let shifts = &shifts[..1];
-        Ok(WASTED_TIME_WEIGHT * self.estimate_wasted_seconds(tree, shifts)? <= exchange_seconds)
+        let cells = tree.assign_extents(&self.extents, &shifts[..1])?;
+        let [mean_seconds, max_seconds] = self.estimate_wasted_seconds(&cells);
+        // Each further cell that opens a split reads its page index, and a range of each column.
+        let reopened_count = cells.iter().map(Vec::len).sum::<usize>().saturating_sub(self.extents.row_counts.len());
+        let request_count = reopened_count * (self.source.table.scan.schema().fields().len() + 1);
+        let request_seconds = request_count as f64 * SLICE_READ_SECONDS / cells.len() as f64;
+        Ok(max_seconds.max(WASTED_TIME_WEIGHT * mean_seconds + request_seconds) <= exchange_seconds)
     }
 
-    /// Returns the longest time that one cell spends on scanning the rows of others.
-    pub fn estimate_wasted_seconds(&self, tree: &CellTree, shifts: &[ShiftRange]) -> Result<f64> {
-        let count_wasted_rows = |&index: &usize| match self.has_page_pruning {
+    /// Returns the mean and the longest time that a cell spends on scanning the rows of others. `cells` lists their splits.
+    pub fn estimate_wasted_seconds(&self, cells: &[Vec<usize>]) -> [f64; 2] {
+        let count_opened_rows = |&index: &usize| match self.has_page_pruning {
             true => self.extents.row_counts[index].min(PAGE_OVERHEAD_ROW_COUNT),
             false => self.extents.row_counts[index],
         };
-        let cells = tree.assign_extents(&self.extents, shifts)?;
-        let opened_row_count =
-            cells.iter().map(|indices| indices.iter().map(count_wasted_rows).sum()).fold(0.0, f64::max);
-        let cell_row_count = self.get_row_count() / f64::from(tree.get_cell_count());
-        let wasted_row_count = opened_row_count - if self.has_page_pruning { 0.0 } else { cell_row_count };
-        Ok(estimate_scan_seconds(&self.source.table.scan) * wasted_row_count / self.get_row_count().max(1.0))
+        let row_counts = cells.iter().map(|indices| indices.iter().map(count_opened_rows).sum::<f64>());
+        let cell_count = cells.len() as f64;
+        let own_row_count = if self.has_page_pruning { 0.0 } else { self.get_row_count() / cell_count };
+        let seconds_per_row = estimate_scan_seconds(&self.source.table.scan) / self.get_row_count().max(1.0);
+        [row_counts.clone().sum::<f64>() / cell_count, row_counts.fold(0.0, f64::max)]
+            .map(|row_count| (row_count - own_row_count) * seconds_per_row)
     }
 
     /// Returns at most `task_count`. Cells that are smaller than a split, or than its pages, would all read the same rows.
