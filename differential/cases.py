@@ -8,6 +8,7 @@ from random import Random
 import duckdb
 import pyarrow as pa
 
+from differential.constant_lists import ConstantListGenerator
 from differential.layouts import draw_layout, write_table
 from differential.queries import QueryGenerator
 from differential.relations import POSITION_PREFIX, expand_reference_sql
@@ -24,6 +25,8 @@ CASES_PER_DATASET = 50
 DIVIDED_CASE_INTERVAL = 4
 # Cases from this number on have the shapes of rewrites.py.
 FIRST_REWRITE_CASE = 10**9
+# Cases from this number on have the shapes of constant_lists.py instead.
+FIRST_CONSTANT_LIST_CASE = 9 * 10**9
 # In one of this many cases, at most three tasks run at once. A fourth of those are divided too.
 WAVE_CASE_INTERVAL = 5
 # As many others get tasks of at most 8 kB of scan or 320 rows, and so more tasks than workers.
@@ -157,6 +160,8 @@ class RandomDataset:
         time_zone = random.choice(self._domain.time_zones)
         self.reference.connection.execute("SET TimeZone = ?", [time_zone])
         generator_class = QueryGenerator if number < FIRST_REWRITE_CASE else RewriteGenerator
+        if number >= FIRST_CONSTANT_LIST_CASE:
+            generator_class = ConstantListGenerator
         while True:
             generator = generator_class(random, self._domain, self._row_counts)
             sql = generator.draw_statement()

@@ -1,7 +1,7 @@
 """Computes the footers of a day's sorted files without generating their rows.
 
 Schemas, symbol shares and column sizes follow `coldq generate`. Only the bounds of symbols and times differ between row
-groups, and there is no page index. Integer keys are the field IDs of the Parquet format.
+groups. Page indexes have a location but no contents. Integer keys are the field IDs of the Parquet format.
 """
 
 import struct
@@ -24,6 +24,7 @@ from benchmarks.archive.thrift import (
 
 TOP_SYMBOL_FRACTION = 0.02
 SESSION_NS = 390 * 60 * 10**9
+PAGE_INDEX_BYTES = 1000
 TIME_PLACEHOLDER = b"<<time>>"
 EMPTY = encode_struct({})
 INTEGER, BIGINT = {1: encode_i32(1)}, {1: encode_i32(2)}
@@ -125,7 +126,9 @@ def encode_chunk(column: Column, symbols: Sequence[bytes], row_count: int, byte_
         9: encode_i64(byte_range.start),
         12: encode_struct(statistics),
     }
-    return encode_struct({2: encode_i64(0), 3: encode_struct(metadata)})
+    page_index = {4: encode_i64(byte_range.stop), 5: encode_i32(PAGE_INDEX_BYTES // 2)}
+    page_index |= {6: encode_i64(byte_range.stop + PAGE_INDEX_BYTES // 2), 7: encode_i32(PAGE_INDEX_BYTES // 2)}
+    return encode_struct({2: encode_i64(0), 3: encode_struct(metadata)} | page_index)
 
 
 def encode_file_end(columns: Sequence[Column], row_groups: Sequence[Value], row_count: int) -> bytes:
@@ -152,7 +155,9 @@ def create_templates(
             for column in columns:
                 byte_range = range(offset, offset := offset + round(column.bytes_per_row * group_row_count))
                 chunks.append(encode_chunk(column, symbols, group_row_count, byte_range))
-                offsets_ns += time_bounds if column.type_fields is TIMESTAMP else []
+                offset += PAGE_INDEX_BYTES
+                # The maximum has the lower field ID, so it is encoded first.
+                offsets_ns += time_bounds[::-1] if column.type_fields is TIMESTAMP else []
             fields = {1: encode_list(chunks), 2: encode_i64(offset - group_offset)}
             row_groups.append(encode_struct(fields | common_fields))
         file_end = encode_file_end(columns, row_groups, group_row_count * row_groups_per_file)

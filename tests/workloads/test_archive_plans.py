@@ -25,13 +25,12 @@ def count_asof_bytes(day_count):
 # The used columns of the query's days, in the files that can have its symbols.
 MAX_SCANNED_BYTES = {
     "daily_bars_history": count_bytes("trades", ARCHIVE.day_count, "price size") / 2,
-    # A bound from a scalar subquery prunes nothing while planning.
-    "latest_month_depth": count_bytes("quotes", ARCHIVE.day_count, "venue bid_size ask_size"),
+    "latest_month_depth": count_bytes("quotes", 22, "venue bid_size ask_size"),
     "monthly_order_imbalance": count_asof_bytes(21),
     "monthly_quote_statistics": count_bytes("quotes", 21, "ts bid ask condition"),
     "quarterly_quote_to_trade_ratio": count_bytes("quotes", 63, "venue") + count_bytes("trades", 63, "venue"),
-    # Its stages `prune` select the row groups while it runs.
-    "quotes_at_events": count_bytes("quotes", ARCHIVE.day_count, "ts bid ask"),
+    # A year has 12 events a day, each in one or two of 40 files. The stages `prune` select their pages.
+    "quotes_at_events": count_bytes("quotes", 252, "ts bid ask") * 0.3,
     "trailing_vwap_deviation": count_bytes("trades", 63, "ts price size") / 4,
     "universe_effective_spread": count_asof_bytes(126) / 2,
     "universe_realized_variance": count_bytes("trades", 252, "ts price size"),

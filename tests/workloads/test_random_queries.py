@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from differential.cases import CASES_PER_DATASET, FIRST_REWRITE_CASE, Case, RandomDataset
+from differential.cases import CASES_PER_DATASET, FIRST_CONSTANT_LIST_CASE, FIRST_REWRITE_CASE, Case, RandomDataset
 from differential.queries import QueryGenerator
 from differential.random_run import FAILING_STATUSES, Summary, describe_outcome, run_dataset_cases, start_second_cloud
 from differential.tables import draw_domain
@@ -22,7 +22,14 @@ WITH latest AS (
 SELECT id, symbol FROM latest WHERE id + -2 < -6 UNION ALL SELECT id, note FROM quotes"""
 
 
-@pytest.mark.parametrize("dataset_index", [*range(8), *range(FIRST_REWRITE_DATASET, FIRST_REWRITE_DATASET + 3)])
+@pytest.mark.parametrize(
+    "dataset_index",
+    [
+        *range(8),
+        *range(FIRST_REWRITE_DATASET, FIRST_REWRITE_DATASET + 3),
+        FIRST_CONSTANT_LIST_CASE // CASES_PER_DATASET,
+    ],
+)
 def test_random_queries_match_reference(cloud, tmp_path, dataset_index):
     numbers = range(dataset_index * CASES_PER_DATASET, dataset_index * CASES_PER_DATASET + 25)
 

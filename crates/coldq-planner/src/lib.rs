@@ -16,6 +16,7 @@ mod sql_text;
 mod stages;
 mod statistics;
 mod time_bounds;
+mod value_sources;
 
 pub use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
 pub use coldq_protocol::schedule::MAX_EXCHANGE_LEVEL_COUNT;

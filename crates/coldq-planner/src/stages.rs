@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{ExchangeInput, Operator, OutputPlan, Plan, Routing, encode_program};
 use coldq_protocol::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
+use coldq_scan::TableScanExec;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 
@@ -174,6 +175,12 @@ pub(crate) struct FinishedStages {
 
 impl StageDraft {
     fn encode(&self, time_zone: &str) -> Result<Stage> {
+        for output in &self.outputs {
+            output.plan.apply(|node| {
+                node.downcast_ref().map_or(Ok(()), TableScanExec::refuse_archived_files)?;
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+        }
         let encoded = encode_program(&self.outputs, self.task_count, time_zone, coldq_operators::NODE_CODECS)?;
         let describe_output = |(output_index, output): (usize, &OutputPlan)| {
             let encode_relay = |plan: &Plan| {

@@ -3,8 +3,10 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::compute::SortOptions;
+use arrow::array::{AsArray, UInt32Array};
+use arrow::compute::{SortOptions, take};
 use bytes::Bytes;
+use coldq_catalog::Containers;
 use coldq_fragment::{DecodeContext, EncodeContext, NodeCodec, Plan, decode_record, encode_record};
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
@@ -14,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::definition::{ConjunctSet, ScanDefinition, create_schema};
 use crate::exec::{Distribution, NODE_NAME};
-use crate::pruning::prune_containers;
+use crate::pruning::prune_by_later_conjuncts;
 use crate::read::{RateFractions, RequestBudget, divide_request_rates};
 use crate::split::RowGroupLocation;
 use crate::split::select_piece;
@@ -66,14 +68,28 @@ pub(crate) struct SplitRecord {
 
 /// Uses the client's statistics to drop the splits that the task's own filter excludes, and to mark where it holds.
 pub(crate) fn prune_assignment(scan: &TableScanExec, assignment: &TaskAssignment) -> Result<Vec<Split>> {
-    let (Some(planning), Some(_)) = (&scan.planning, &assignment.filter) else { return Ok(assignment.splits.clone()) };
-    let conjuncts =
-        &scan.select_assignment(&TaskAssignment { splits: Vec::new(), filter: assignment.filter.clone() })?;
+    let (Some(planning), Some(filter)) = (&scan.planning, &assignment.filter) else {
+        return Ok(assignment.splits.clone());
+    };
+    scan.check_no_limit()?;
+    let (mut definition, first_index) = (ScanDefinition::clone(&scan.definition), scan.definition.conjuncts.len());
+    definition.add_filter(filter)?;
     let indices = assignment.splits.iter().map(|split| split.bounds_index as u32).collect_vec();
-    let pruning_results =
-        prune_containers(&conjuncts.definition.conjuncts, &planning.containers.take_containers(&indices)?);
-    let apply_pruning_result =
-        |(split, satisfied): (&Split, Option<ConjunctSet>)| Some(Split { satisfied: satisfied?, ..split.clone() });
+    let is_filtered =
+        |index| definition.conjuncts[first_index..].iter().any(|conjunct| conjunct.column_indices.contains(&index));
+    // The filter reads no other column, so those may keep their length.
+    let mut containers = Containers { row_counts: Vec::new(), columns: planning.containers.columns.clone() };
+    containers.row_counts.extend(indices.iter().map(|&index| planning.containers.row_counts[index as usize]));
+    let indices = UInt32Array::from(indices);
+    for (_, column) in containers.columns.iter_mut().enumerate().filter(|(index, _)| is_filtered(*index)) {
+        column.minimums = take(&column.minimums, &indices, None)?;
+        column.maximums = take(&column.maximums, &indices, None)?;
+        column.null_counts = take(&column.null_counts, &indices, None)?.as_primitive().clone();
+    }
+    let pruning_results = prune_by_later_conjuncts(&definition.conjuncts, first_index, &containers);
+    let apply_pruning_result = |(split, satisfied): (&Split, Option<ConjunctSet>)| {
+        Some(Split { satisfied: satisfied?.unite(split.satisfied), ..split.clone() })
+    };
     Ok(assignment.splits.iter().zip(pruning_results).filter_map(apply_pruning_result).collect())
 }
 
@@ -154,7 +170,7 @@ impl NodeCodec for TableScanCodec {
 
     fn encode_node(&self, node: &Plan, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
         let scan = node.downcast_ref::<TableScanExec>().expect("the codec is selected by the node's name");
-        scan.refuse_archived_files()?;
+        scan.check_has_files()?;
         let register_assignments = |assignments: &[TaskAssignment]| {
             context
                 .add_task_parameters(encode_assignments(scan, assignments, context)?)

@@ -13,6 +13,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::TopRows;
+use crate::join_keys::JoinKeyIndex;
 use crate::read::RequestBudget;
 
 pub(crate) fn create_schema<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {
@@ -68,6 +69,9 @@ pub(crate) struct ScanDefinition {
     /// A row is returned if all are true. The codec serializes them.
     #[serde(skip)]
     pub conjuncts: Vec<Conjunct>,
+    /// The client drops the splits that have no row of one of these.
+    #[serde(skip)]
+    pub join_keys: Vec<Arc<JoinKeyIndex>>,
     /// If set, a task may omit all rows but these. The key reads `columns`, and the codec serializes it.
     #[serde(skip)]
     pub top_rows: Option<TopRows>,

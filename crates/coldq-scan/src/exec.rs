@@ -20,7 +20,7 @@ use itertools::Itertools;
 
 use crate::definition::{ScanDefinition, create_schema};
 use crate::estimates::{Assumption, estimate_statistics};
-use crate::planning::SplitSet;
+use crate::planning::{SplitPlanner, SplitSet};
 use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
 use crate::{ColumnBounds, ParquetTable, Split, TopRows, convert_error, divide_splits};
 
@@ -63,6 +63,8 @@ pub struct TableScanExec {
     pub(crate) distribution: Distribution,
     /// False if every piece of a task reads the task's whole assignment.
     pub(crate) is_divided_among_pieces: bool,
+    /// True while each split is a whole manifest. Such a scan has bounds and estimates, but cannot run.
+    is_deferred: bool,
     /// Set on a worker if the scan is divided among pieces.
     cursor: Option<Arc<PieceCursor>>,
     pub(crate) planning: Option<Arc<PlanningState>>,
@@ -79,6 +81,22 @@ impl TableScanExec {
         Ok(Self { planning: Some(Arc::new(PlanningState { table, containers, statistics })), ..scan })
     }
 
+    pub(crate) fn create_deferred(table: ParquetTable, definition: ScanDefinition) -> Result<Self> {
+        let splits = SplitPlanner::new(&table, Arc::new(definition.clone())).plan_manifest_splits()?;
+        Ok(Self { is_deferred: true, ..Self::new(table, definition, splits)? })
+    }
+
+    /// Returns a scan whose splits are files or row groups.
+    pub async fn read_manifests(&self) -> Result<Self> {
+        let Some(table) = self.get_table().filter(|_| self.is_deferred) else { return Ok(self.clone()) };
+        let splits = SplitPlanner::new(table, Arc::clone(&self.definition)).plan_splits(&self.splits).await?;
+        Self::new(table.clone(), ScanDefinition::clone(&self.definition), splits)
+    }
+
+    pub(crate) fn check_has_files(&self) -> Result<()> {
+        if self.is_deferred { internal_err!("a scan's manifests have not been read") } else { Ok(()) }
+    }
+
     pub(crate) fn create_for_task(
         definition: ScanDefinition,
         splits: Vec<Split>,
@@ -91,6 +109,7 @@ impl TableScanExec {
             splits: splits.into(),
             distribution: Distribution::Balanced,
             is_divided_among_pieces: true,
+            is_deferred: false,
             cursor: None,
             planning: None,
             store,
@@ -136,7 +155,7 @@ impl TableScanExec {
             .sum()
     }
 
-    pub(crate) fn refuse_archived_files(&self) -> Result<()> {
+    pub fn refuse_archived_files(&self) -> Result<()> {
         let files = self.splits.iter().filter(|split| split.byte_count > 0).map(|split| &split.file);
         let archived = files.filter(|file| file.storage_class == StorageClass::Archived).dedup();
         CatalogError::refuse_archived_files(
@@ -281,6 +300,28 @@ impl TableScanExec {
         })
     }
 
+    /// Like [`Self::keep_candidate_splits`] for selections of one row each, but may drop ties. If every row of a split has
+    /// the extreme value, as of a partition column, one of its rows suffices.
+    pub fn keep_extreme_rows(&self, selections: &[TopRows]) -> Result<Self> {
+        self.replan_scan(|definition, SplitSet { splits, containers }| {
+            let (mut is_candidate, mut constant_indices) = (BooleanBuffer::new_unset(splits.len()), Vec::new());
+            for top_rows in selections {
+                let top_rows = top_rows.bind_columns(definition)?;
+                match top_rows.find_constant_extreme(definition, splits, containers) {
+                    Some(index) => constant_indices.push(index),
+                    None => is_candidate |= &top_rows.find_candidate_splits(definition, splits, containers)?,
+                }
+            }
+            for &index in constant_indices.iter().filter(|&&index| !is_candidate.value(index)) {
+                splits[index] = splits[index].slice_rows(0..1);
+            }
+            splits.retain(|split| {
+                is_candidate.value(split.bounds_index) || constant_indices.contains(&split.bounds_index)
+            });
+            Ok(())
+        })
+    }
+
     /// Returns a scan that may omit all rows but `top_rows` and their ties. The key's columns are matched by name.
     pub fn with_top_rows(&self, top_rows: TopRows) -> Result<Self> {
         let mut scan = self.keep_candidate_splits(std::slice::from_ref(&top_rows))?;
@@ -347,12 +388,14 @@ impl TableScanExec {
         let mut definition = ScanDefinition::clone(&self.definition);
         let mut splits = SplitSet { splits: self.splits.to_vec(), containers: planning.containers.clone() };
         modify(&mut definition, &mut splits)?;
-        let mut splits = splits.prune_splits(&definition)?;
+        let ScanDefinition { conjuncts, join_keys, .. } = &*self.definition;
+        let mut splits = splits.prune_by_later_filters(&definition, conjuncts.len(), join_keys.len())?;
         splits.attach_chunk_locations();
         let scan = Self::new(planning.table.clone(), definition, splits)?;
         Ok(Self {
             distribution: self.distribution.clone(),
             is_divided_among_pieces: self.is_divided_among_pieces,
+            is_deferred: self.is_deferred,
             ..scan
         })
     }
@@ -447,6 +490,7 @@ impl ExecutionPlan for TableScanExec {
         if matches!(self.distribution, Distribution::Assigned(_)) {
             return internal_err!("a scan with task assignments runs only as one task of a stage");
         }
+        self.check_has_files()?;
         read_splits(self.create_read_context(&context)?, &self.splits, self.cursor.clone())
     }
 }

@@ -10,6 +10,7 @@ mod definition;
 mod estimates;
 mod exec;
 mod join_filter;
+mod join_keys;
 mod local_time_ranges;
 mod matched_files;
 mod partition_ranges;
@@ -31,7 +32,8 @@ pub use join_filter::{
     JoinFilter, KeyTimes, ListSplits, ScanListedSplits, SearchWindow, SelectUncoveredRows, SummarizeDomain, TimeBound,
     merge_ranges,
 };
-pub use provider::{ParquetTable, open_tables};
+pub use join_keys::JoinKeys;
+pub use provider::{DeferManifestReads, ParquetTable, open_tables};
 pub use pruning::is_nondecreasing;
 pub use read::RowGroupSummary;
 pub use runtime_filter::RuntimeFilter;

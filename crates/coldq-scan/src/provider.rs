@@ -22,7 +22,6 @@ use itertools::Itertools;
 
 use crate::TableScanExec;
 use crate::definition::{ScanDefinition, create_schema};
-use crate::planning::SplitPlanner;
 use crate::virtual_columns::create_table_column;
 
 /// Sends no request: a table's manifests are read when it is scanned.
@@ -34,6 +33,10 @@ pub fn open_tables(store: &Arc<dyn ObjectStore>, version: &DatasetVersion) -> BT
     };
     version.tables.iter().map(open_table).collect()
 }
+
+/// In a session with this extension, the caller must replace each scan by [`TableScanExec::read_manifests`].
+#[derive(Debug)]
+pub struct DeferManifestReads;
 
 #[derive(Clone)]
 pub struct ParquetTable {
@@ -158,6 +161,7 @@ impl TableProvider for ParquetTable {
                 .map(|index| column_indices.partition_point(|other| other < index))
                 .collect(),
             conjuncts: Vec::new(),
+            join_keys: Vec::new(),
             top_rows: None,
             limit,
             request_budget: Arc::default(),
@@ -175,11 +179,8 @@ impl TableProvider for ParquetTable {
             let filter = datafusion::logical_expr::expr_rewriter::unnormalize_col(filter.clone());
             definition.add_filter(&session.create_physical_expr(filter, &filter_schema)?)?;
         }
-        column_indices.retain(|&index| index < self.record.columns.len());
-        let store = self.store.as_ref();
-        let planner =
-            SplitPlanner { store, table: &self.record, definition: &definition, column_indices: &column_indices };
-        let splits = planner.plan_splits().await?;
-        Ok(Arc::new(TableScanExec::new(self.clone(), definition, splits)?))
+        let scan = TableScanExec::create_deferred(self.clone(), definition)?;
+        let is_deferred = session.config().get_extension::<DeferManifestReads>().is_some();
+        Ok(Arc::new(if is_deferred { scan } else { scan.read_manifests().await? }))
     }
 }

@@ -30,16 +30,26 @@ use itertools::Itertools;
 
 use crate::definition::{Conjunct, ConjunctSet};
 use crate::join_filter::JoinFilter;
+use crate::join_keys::search_near;
 
 /// A longer list is tested by binary search instead of by one comparison for each value.
 const MAX_EXPANDED_LIST_LENGTH: usize = 4;
 
 /// Returns `None` for each container in which no row passes, and otherwise the conjuncts that every row satisfies.
 pub(crate) fn prune_containers(conjuncts: &[Conjunct], containers: &Containers) -> Vec<Option<ConjunctSet>> {
+    prune_by_later_conjuncts(conjuncts, 0, containers)
+}
+
+/// Like [`prune_containers`], but ignores the conjuncts before `first_index`.
+pub(crate) fn prune_by_later_conjuncts(
+    conjuncts: &[Conjunct],
+    first_index: usize,
+    containers: &Containers,
+) -> Vec<Option<ConjunctSet>> {
     let evaluator = Evaluator::new(containers);
     let mut pruning_results =
         containers.row_counts.iter().map(|&count| (count > 0).then(ConjunctSet::default)).collect_vec();
-    for (conjunct_index, conjunct) in conjuncts.iter().enumerate() {
+    for (conjunct_index, conjunct) in conjuncts.iter().enumerate().skip(first_index) {
         let outcomes = evaluator.evaluate_predicate(&conjunct.expression);
         for (index, pruning_result) in pruning_results.iter_mut().enumerate() {
             match pruning_result {
@@ -214,10 +224,10 @@ impl<'a> Evaluator<'a> {
         let maximums = ranges.maximums.to_array(self.container_count).ok()?;
         let create_comparator = |bounds| arrow::array::make_comparator(&sorted, bounds, SortOptions::default()).ok();
         let (compare_to_minimum, compare_to_maximum) = (create_comparator(&minimums)?, create_comparator(&maximums)?);
-        let value_indices = (0..sorted.len()).collect_vec();
+        let mut first = 0;
         let may_match = BooleanBuffer::collect_bool(self.container_count, |index| {
             // An unknown minimum sorts before every value.
-            let first = value_indices.partition_point(|&value_index| compare_to_minimum(value_index, index).is_lt());
+            first = search_near(first, sorted.len(), |value_index| compare_to_minimum(value_index, index).is_lt());
             first < sorted.len() && (maximums.is_null(index) || compare_to_maximum(first, index).is_le())
         });
         let may_vary = self.compare_bounds(&ranges.minimums, Operator::NotEq, &ranges.maximums)?;

@@ -100,6 +100,26 @@ impl TopRows {
         ScalarValue::try_from_array(&worst_values, last_index).ok()
     }
 
+    /// Returns the index of a split whose rows all pass the filter, and have a key that no other row precedes.
+    pub(crate) fn find_constant_extreme(
+        &self,
+        definition: &ScanDefinition,
+        splits: &[Split],
+        containers: &Containers,
+    ) -> Option<usize> {
+        let ranges = Evaluator::new(containers).compute_ranges(&self.key.expr)?;
+        let worst_values = if self.key.options.descending { &ranges.minimums } else { &ranges.maximums };
+        let worst_values =
+            worst_values.to_array(splits.len()).ok().filter(|values| !values.data_type().is_floating())?;
+        let best_key = self.encode_best_keys(containers)?.into_iter().min()??;
+        let worst_keys = self.encode_keys(worst_values)?;
+        (0..splits.len()).find(|&index| {
+            *worst_keys.row(index).data() == *best_key
+                && !ranges.may_be_null.value(index)
+                && definition.list_open_conjuncts(splits[index].satisfied).next().is_none()
+        })
+    }
+
     /// Returns for each split whether it may have one of the rows. Container `i` describes split `i`.
     pub(crate) fn find_candidate_splits(
         &self,

@@ -193,11 +193,30 @@ impl ManifestRecord {
         granularity: Granularity,
         column_indices: &[usize],
     ) -> Result<ManifestContents> {
+        let sections = self.fetch_contents(store, granularity, column_indices).await?;
+        self.decode_contents(&sections, granularity, column_indices)
+    }
+
+    /// Returns the sections that [`Self::decode_contents`] needs for the same arguments.
+    pub async fn fetch_contents(
+        &self,
+        store: &dyn ObjectStore,
+        granularity: Granularity,
+        column_indices: &[usize],
+    ) -> Result<Vec<Bytes>> {
         let sections_per_granularity = self.section_lengths.len() / 2;
         let first_section = if granularity == Granularity::File { 0 } else { sections_per_granularity };
         let column_sections = column_indices.iter().map(|column_index| first_section + 1 + column_index);
         let section_indices: Vec<usize> = [0, first_section].into_iter().chain(column_sections).collect();
-        let sections = self.read_sections(store, &section_indices).await?;
+        self.read_sections(store, &section_indices).await
+    }
+
+    pub fn decode_contents(
+        &self,
+        sections: &[Bytes],
+        granularity: Granularity,
+        column_indices: &[usize],
+    ) -> Result<ManifestContents> {
         let files = self.decode_files(&sections[0])?;
         let row_counts = match granularity {
             Granularity::File => files.iter().map(|file| file.row_count).collect(),

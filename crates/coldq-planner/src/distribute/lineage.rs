@@ -36,6 +36,7 @@ pub(crate) struct KeyAndTime {
 }
 
 type ScanRewriter<'a> = dyn FnMut(&TableScanExec, KeyAndTime) -> Result<Option<TableScanExec>> + 'a;
+type ValueRewriter<'a> = dyn FnMut(&TableScanExec, &[Option<Expression>], bool) -> Result<Option<TableScanExec>> + 'a;
 
 /// Returns `plan` with the scans that `rewrite` has replaced, if there are any.
 pub(crate) fn rewrite_source_scans(
@@ -43,19 +44,32 @@ pub(crate) fn rewrite_source_scans(
     values: KeyAndTime,
     rewrite: &mut ScanRewriter<'_>,
 ) -> Result<Option<Plan>> {
-    if plan.fetch().is_some() || (values.key.is_none() && values.time.is_none()) {
+    let KeyAndTime { key, time, is_below_operator } = values;
+    rewrite_scans_of_values(plan, vec![key, time], is_below_operator, &mut |scan, values, is_below_operator| {
+        rewrite(scan, KeyAndTime { key: values[0].clone(), time: values[1].clone(), is_below_operator })
+    })
+}
+
+/// Like [`rewrite_source_scans`], for any number of values.
+pub(crate) fn rewrite_scans_of_values(
+    plan: &Plan,
+    values: Vec<Option<Expression>>,
+    is_below_operator: bool,
+    rewrite: &mut ValueRewriter<'_>,
+) -> Result<Option<Plan>> {
+    if plan.fetch().is_some() || values.iter().all(Option::is_none) {
         return Ok(None);
     }
     if let Some(scan) = plan.downcast_ref::<TableScanExec>().filter(|scan| scan.get_limit().is_none()) {
-        return Ok(rewrite(scan, values)?.map(|scan| Arc::new(scan) as Plan));
+        return Ok(rewrite(scan, &values, is_below_operator)?.map(|scan| Arc::new(scan) as Plan));
     }
     let is_row_operator = plan.is::<ProjectionExec>() || plan.is::<FilterExec>() || plan.is::<CooperativeExec>();
     let (mut children, mut is_changed) = (plan.children().into_iter().cloned().collect_vec(), false);
     for (child_index, child) in children.iter_mut().enumerate() {
         let columns = list_child_values(plan, child_index);
-        let [key, time] = [&values.key, &values.time].map(|value| lower_expression(value.as_ref()?, &columns));
-        let values = KeyAndTime { key, time, is_below_operator: values.is_below_operator || !is_row_operator };
-        if let Some(rewritten) = rewrite_source_scans(child, values, rewrite)? {
+        let values = values.iter().map(|value| lower_expression(value.as_ref()?, &columns)).collect();
+        if let Some(rewritten) = rewrite_scans_of_values(child, values, is_below_operator || !is_row_operator, rewrite)?
+        {
             (*child, is_changed) = (rewritten, true);
         }
     }

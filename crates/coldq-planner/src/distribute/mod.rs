@@ -14,7 +14,7 @@ pub(crate) mod exchange;
 mod join;
 pub(crate) mod join_filter;
 mod join_inputs;
-mod lineage;
+pub(crate) mod lineage;
 mod measured_inputs;
 pub(crate) mod partitioning;
 mod quantile;
@@ -25,7 +25,7 @@ pub(crate) mod scan;
 mod self_join;
 pub(crate) mod shared_rows;
 mod sort;
-mod top_rows;
+pub(crate) mod top_rows;
 pub(crate) mod union;
 pub(crate) mod window;
 

@@ -22,7 +22,12 @@ use crate::row_pipeline::{ScanSource, list_columns, project_columns, substitute_
 const MAX_TOP_ROW_COUNT: usize = 20_000;
 
 /// Returns `key` over the scan of `source`, if a comparison can test it against a threshold.
-fn lower_key(source: &ScanSource, key: &Expression, options: SortOptions, count: usize) -> Result<Option<TopRows>> {
+pub(crate) fn lower_key(
+    source: &ScanSource,
+    key: &Expression,
+    options: SortOptions,
+    count: usize,
+) -> Result<Option<TopRows>> {
     let key = substitute_columns(key, &source.columns)?;
     let data_type = key.data_type(&source.scan.schema())?;
     let is_comparable = data_type.is_numeric()
@@ -43,7 +48,7 @@ pub(crate) fn limit_scan_to_top_rows(input: &Plan, key: &PhysicalSortExpr, count
 }
 
 /// Rewrites an aggregate without keys that has only `min`, `max` and counts that the catalog knows. It counts nothing,
-/// and reads only the splits that may hold an extreme. Returns `None` unless that saves a split.
+/// and reads only the splits that may hold an extreme. Returns `None` unless that saves rows.
 pub(crate) fn answer_aggregate_from_statistics(node: &Plan) -> Result<Option<Plan>> {
     let Some(aggregate) = find_raw_aggregate(node) else { return Ok(None) };
     if !aggregate.group_expr().is_true_no_grouping() || aggregate.filter_expr().iter().any(Option::is_some) {
@@ -67,8 +72,8 @@ pub(crate) fn answer_aggregate_from_statistics(node: &Plan) -> Result<Option<Pla
     let input: Plan = if extremes.is_empty() {
         Arc::new(PlaceholderRowExec::new(Arc::new(Schema::empty())))
     } else {
-        let scan = source.scan.keep_candidate_splits(&extremes)?;
-        if scan.get_splits().len() == source.scan.get_splits().len() {
+        let scan = source.scan.keep_extreme_rows(&extremes)?;
+        if scan.get_row_count() == source.scan.get_row_count() {
             return Ok(None);
         }
         let rows = project_columns(Arc::new(scan), &source.columns, &aggregate.input().schema())?;

@@ -52,7 +52,7 @@ pub(super) fn add_mixed_equality_keys(plan: LogicalPlan) -> Result<LogicalPlan> 
     .data()
 }
 
-fn has_fallible_call(key: &Expr, schema: &DFSchema) -> Result<bool> {
+pub(super) fn has_fallible_call(key: &Expr, schema: &DFSchema) -> Result<bool> {
     key.exists(|node| {
         let Expr::ScalarFunction(call) = node else { return Ok(false) };
         let has_constant_parameters = call.args[1..].iter().all(|argument| argument.as_literal().is_some());

@@ -5,6 +5,7 @@
 
 mod asof_key_filters;
 mod asof_lowering;
+mod constant_lists;
 mod disjunctions;
 mod filter_pushdown;
 mod group_keys;
@@ -32,6 +33,7 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 use asof_key_filters::InferAsofKeyFilters;
 pub(crate) use asof_lowering::AsofJoinPlanner;
 use asof_lowering::lower_asof_joins;
+use constant_lists::join_constant_lists;
 use disjunctions::order_disjunctions;
 use filter_pushdown::{EliminateFilteredOuterJoin, PushDownSafeFilters};
 use group_keys::KeepGroupKeys;
@@ -67,7 +69,7 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
         (Optimizer::with_rules(filter_rules), Optimizer::with_rules(column_rules));
     let push_down_filters = |plan| filter_optimizer.optimize(plan, session, |_, _| {});
     let prune_columns = |plan| column_optimizer.optimize(plan, session, |_, _| {});
-    let plan = filter_bodies(push_down_filters(order_disjunctions(plan)?)?, push_down_filters)?;
+    let plan = filter_bodies(push_down_filters(order_disjunctions(join_constant_lists(plan)?)?)?, push_down_filters)?;
     let prune_plan = |plan| prune_bodies(prune_columns(plan)?, prune_columns);
     let plan = remove_unused_element_indices(prune_plan(limit_scans(plan)?)?)?
         .transform_data(remove_unobservable_tie_breakers)?;

@@ -13,11 +13,11 @@ use datafusion::physical_plan::collect;
 use itertools::Itertools;
 
 /// Inclusive.
-pub(super) type TimeRange = (i64, i64);
+pub(crate) type TimeRange = (i64, i64);
 /// Minimums and maximums, which are null where unknown.
 pub(super) type Bounds = [ArrayRef; 2];
 
-pub(super) const ALL_TIMES: TimeRange = (i64::MIN, i64::MAX);
+pub(crate) const ALL_TIMES: TimeRange = (i64::MIN, i64::MAX);
 /// Bounds that span more keys are tested against the ranges of all keys together.
 const MAX_TESTED_KEY_COUNT: usize = 64;
 
@@ -31,16 +31,16 @@ pub fn merge_ranges(ranges: impl IntoIterator<Item = TimeRange>) -> Vec<TimeRang
 }
 
 /// Returns those of the merged `ranges` that overlap `first..=last`.
-fn iterate_overlaps(ranges: &[TimeRange], (first, last): TimeRange) -> impl Iterator<Item = &TimeRange> {
+pub(crate) fn iterate_overlaps(ranges: &[TimeRange], (first, last): TimeRange) -> impl Iterator<Item = &TimeRange> {
     ranges[ranges.partition_point(|range| range.1 < first)..].iter().take_while(move |range| range.0 <= last)
 }
 
-pub(super) fn convert_times(times: &ArrayRef) -> Result<Int64Array> {
+pub(crate) fn convert_times(times: &ArrayRef) -> Result<Int64Array> {
     Ok(cast(times, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
 }
 
 /// Replaces a null bound by an infinite one.
-pub(super) fn get_range([firsts, lasts]: &[Int64Array; 2], index: usize) -> TimeRange {
+pub(crate) fn get_range([firsts, lasts]: &[Int64Array; 2], index: usize) -> TimeRange {
     let get_bound = |bounds: &Int64Array, default| if bounds.is_valid(index) { bounds.value(index) } else { default };
     (get_bound(firsts, i64::MIN), get_bound(lasts, i64::MAX))
 }

@@ -6,7 +6,7 @@
 //! Invariant: whether a row passes depends only on its key and time, and not on its split or page. An aggregate or a
 //! window between the scan and the join therefore sees each of its groups whole or not at all.
 
-mod domain;
+pub(crate) mod domain;
 mod splits;
 mod summary;
 

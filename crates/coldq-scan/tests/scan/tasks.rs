@@ -182,14 +182,13 @@ async fn tasks_that_share_a_prefix_with_thousands_send_one_request_each() -> Res
 }
 
 #[tokio::test]
-async fn only_a_stage_that_reads_an_archived_file_is_refused() -> Result<()> {
+async fn only_a_scan_that_reads_an_archived_file_is_refused() -> Result<()> {
     let (fixture, _) = load_ids().await?;
     fixture.set_storage_class("t/000000.parquet", coldq_aws::StorageClass::Archived);
     fixture.add_table("t").await?;
     let session = fixture.open_session(None, 8192).await?;
-    let run_sql = async |sql| run_stage(&fixture, &session, plan_scan(&session, sql).await?, 1, 1).await;
-    assert_eq!(run_sql("SELECT id FROM t WHERE id = 30005").await?, [[30_005]]);
-    let error = run_sql("SELECT id FROM t").await.unwrap_err().to_string();
+    plan_scan(&session, "SELECT id FROM t WHERE id = 30005").await?.refuse_archived_files()?;
+    let error = plan_scan(&session, "SELECT id FROM t").await?.refuse_archived_files().unwrap_err().to_string();
     assert!(error.contains("archived files cannot be read: file_count=1,"), "{error}");
     Ok(())
 }

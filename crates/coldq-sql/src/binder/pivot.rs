@@ -21,7 +21,7 @@ use crate::overloads::Typed;
 
 use crate::parser::PIVOT_MARKER;
 
-const MAX_PIVOT_COLUMN_COUNT: usize = 1000;
+const MAX_PIVOT_COLUMN_COUNT: usize = 10_000;
 
 /// The name of a result column, and the condition that selects its rows.
 type PivotColumn = (String, Expr);

@@ -41,6 +41,8 @@ const FIRST_ROUND_SHARE: f64 = 0.25;
 const ROUND_GROWTH_FACTOR: f64 = 8.0;
 /// A search runs in separate stages if its estimated time exceeds this multiple of the stage latency.
 const MAX_SEARCH_STAGE_COUNT: f64 = 3.0;
+/// Any ranges of keys give the right result, and this many splits show which are balanced.
+const MAX_SAMPLED_SPLIT_COUNT: usize = 8192;
 
 /// How a history whose splits are not divided by key is searched.
 struct Search {
@@ -77,7 +79,11 @@ impl Distributor {
             is_sorted_by_key: false,
             ..history.extents.clone()
         };
-        let tree = Arc::new(build_cell_tree(&[&extents], task_count.max(2))?);
+        let mut sample = extents.take_extents(&sample_indices(extents.row_counts.len()))?;
+        if sample.row_counts.len() == extents.row_counts.len() {
+            sample.continued_indices.clone_from(&extents.continued_indices);
+        }
+        let tree = Arc::new(build_cell_tree(&[&sample], task_count.max(2))?);
         let assignments = tree.assign_extents(&extents, NO_SHIFT)?;
         let largest_split_count = assignments.iter().map(Vec::len).max().unwrap_or(0);
         let is_divided_by_key = 10 * largest_split_count <= 9 * extents.row_counts.len();
@@ -187,6 +193,15 @@ impl Distributor {
         let plan = Arc::new(plan.with_history(Some(history_plan)));
         Ok(Fragment { work_seconds: seconds * MISSING_KEY_SHARE, ..Fragment::new(plan, task_count, match_count) })
     }
+}
+
+/// Returns one index from each of some equal runs. A fixed offset could select the same keys on every day.
+fn sample_indices(count: usize) -> Vec<usize> {
+    let stride = count.div_ceil(MAX_SAMPLED_SPLIT_COUNT).max(1);
+    let select_index = |(run_index, start): (u32, usize)| {
+        start + ((run_index.wrapping_mul(0x9E37_79B9) as usize * stride.min(count - start)) >> 32)
+    };
+    (0..).zip((0..count).step_by(stride)).map(select_index).collect()
 }
 
 fn describe_history(join: &Join<'_>, history: &Plan) -> Result<CellScan> {

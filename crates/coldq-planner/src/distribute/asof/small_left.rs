@@ -17,7 +17,7 @@ use super::{Join, SECONDS_PER_PROBE, SECONDS_PER_RIGHT_ROW, Unresolved};
 use crate::columns::create_column;
 use crate::cost::estimate_row_bytes;
 use crate::distribute::exchange::KEEP_ROWS;
-use crate::distribute::join_filter::{MAX_SELECTIVITY, MatchCondition, TimeLayout};
+use crate::distribute::join_filter::{FilteredInput, MAX_SELECTIVITY, MatchCondition, TimeLayout};
 use crate::distribute::relation::Relation;
 use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::{Distributor, RequiredProperties};
@@ -48,6 +48,26 @@ impl Join<'_> {
             time: has_time.then(|| Arc::clone(&specification.right_time)),
             source: KeyTimes { key: specification.left_keys.get(key_index).cloned(), ranges: ranges.collect() },
         })
+    }
+
+    /// Returns the index of a further key such as the date, which bounds the times of a row's matches from both sides.
+    fn find_period_key(&self) -> Option<usize> {
+        let (specification, schema) = (self.specification, self.node.get_right().schema());
+        let is_period = |&index: &usize| {
+            let data_type = specification.right_keys[index].data_type(&schema);
+            index != specification.scan_key_index.unwrap_or(0)
+                && data_type.is_ok_and(|data_type| data_type.is_temporal() && is_cell_time_type(&data_type))
+        };
+        (0..specification.right_keys.len()).find(is_period)
+    }
+
+    /// Returns a condition that passes all right rows with the key and the period of a left row, or else with its key.
+    fn create_equality_condition(&self) -> Result<MatchCondition> {
+        let (mut condition, index) = (self.create_match_condition()?, self.find_period_key());
+        let bound = index.map(|index| (Arc::clone(&self.specification.left_keys[index]), 0));
+        condition.time = index.map(|index| Arc::clone(&self.specification.right_keys[index]));
+        condition.source.ranges = vec![[bound.clone(), bound]];
+        Ok(condition)
     }
 
     fn order_bounds(&self, left_time: TimeBound, right_time: TimeBound) -> [TimeBound; 2] {
@@ -121,12 +141,17 @@ impl Distributor {
         let condition = join.create_match_condition()?;
         let is_planned = SharedRows::find_in(left).is_some() || !self.can_plan_alternatives();
         let Some(filtered) = self.mark_scans(right, left, &condition, f64::INFINITY)?.filter(|_| !is_planned) else {
-            return Ok(None);
+            let equality = join.create_equality_condition()?;
+            let keys = MatchCondition {
+                time: None,
+                source: KeyTimes { ranges: vec![[None, None]], ..equality.source.clone() },
+                ..equality.clone()
+            };
+            let Some(right) = self.filter_by_key_source(right, left, &[equality, keys])? else { return Ok(None) };
+            return self.distribute_asof_join(&join.replace_inputs(left, &right), required).map(Some);
         };
-        let window_count = filtered
-            .time_layout
-            .and_then(|layout| list_windows(layout, join.right_row_count / join.key_count).next())
-            .map_or(0, |window| window.max_window_count);
+        let window_count = self.list_join_windows(join, &filtered)?.first().map_or(0, |window| window.max_window_count);
+        let (condition, filtered) = self.bound_by_period(join, (condition, filtered), f64::INFINITY)?;
         let max_row_count = max_row_count.min((window_count / join.specification.probes.len()) as f64);
         if low_row_count > max_row_count {
             let left = self.share_filter_source(left, &filtered, condition)?;
@@ -151,6 +176,30 @@ impl Distributor {
         relation.map(Some)
     }
 
+    fn list_join_windows(&mut self, join: &Join<'_>, filtered: &FilteredInput) -> Result<Vec<SearchWindow>> {
+        let Some(layout) = filtered.time_layout else { return Ok(Vec::new()) };
+        let (mut keys, period_index) = (join.specification.right_keys.clone(), join.find_period_key());
+        period_index.map(|index| keys.remove(index));
+        let key_count = self.estimator.estimate_distinct_count(&keys, join.node.get_right())?;
+        // In sorted files, the whole period of a key without a row in the first window has few pages.
+        let count = if layout.is_sorted_by_key && period_index.is_some() { 1 } else { usize::MAX };
+        Ok(list_windows(layout, join.right_row_count / layout.matching_fraction / key_count).take(count).collect())
+    }
+
+    /// Replaces a filter that passes all earlier times of a key by one that passes its period, if the join has one.
+    fn bound_by_period(
+        &mut self,
+        join: &Join<'_>,
+        unbounded: (MatchCondition, FilteredInput),
+        max_row_count: f64,
+    ) -> Result<(MatchCondition, FilteredInput)> {
+        let condition = join.create_equality_condition()?;
+        let filtered = self.mark_scans(join.node.get_right(), join.node.get_left(), &condition, max_row_count)?;
+        Ok(filtered
+            .filter(|filtered| filtered.time_layout.is_some())
+            .map_or(unbounded, |filtered| (condition, filtered)))
+    }
+
     fn reduce_right_input(&mut self, join: &Join<'_>, left: &SharedRows, max_row_count: f64) -> Result<Relation> {
         let join = &Join { left_row_count: join.left_row_count.min(max_row_count), ..*join };
         let (right, condition) = (join.node.get_right(), join.create_match_condition()?);
@@ -171,14 +220,13 @@ impl Distributor {
             unresolved.row_count = join.left_row_count;
             // A join in the right input may emit wrong rows outside the domain, which a complete one makes harmless.
             let has_joins = right.exists(|node| Ok(node.children().len() > 1))?;
-            let window = filtered
-                .time_layout
-                .filter(|_| !has_joins)
-                .and_then(|layout| list_windows(layout, join.right_row_count / join.key_count).nth(domains.len()));
-            domains.push(self.commit_domain(&filtered, unresolved.into(), condition.source.clone(), window)?);
+            let window = self.list_join_windows(join, &filtered)?.get(domains.len()).copied().filter(|_| !has_joins);
             if window.is_none() {
+                let (condition, filtered) = self.bound_by_period(join, (condition, filtered), max_row_count)?;
+                domains.push(self.commit_domain(&filtered, unresolved.into(), condition.source, None)?);
                 break filtered.plan;
             }
+            domains.push(self.commit_domain(&filtered, unresolved.into(), condition.source.clone(), window)?);
             let round = self.select_matches(join, left, &filtered.plan)?;
             matches.fragments.extend(self.commit_relation(round)?.read_rows()?.fragments);
         };
@@ -212,7 +260,12 @@ mod tests {
     #[test]
     fn the_first_window_does_not_grow_with_the_period() {
         let list_lengths = |day_count: f64, is_sorted_by_key| -> Vec<i64> {
-            let layout = TimeLayout { duration: day_count * 23_400.0, point_selectivity: 1e-6, is_sorted_by_key };
+            let layout = TimeLayout {
+                duration: day_count * 23_400.0,
+                point_selectivity: 1e-6,
+                matching_fraction: 1.0,
+                is_sorted_by_key,
+            };
             list_windows(layout, day_count * 150_000.0).map(|window| window.max_length).collect()
         };
         assert_eq!(list_lengths(1.0, false), [10, 732]);

@@ -5,7 +5,9 @@
 
 mod conditions;
 mod connection;
+mod key_source;
 mod layout;
+mod restriction;
 
 use std::sync::Arc;
 
@@ -17,10 +19,11 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use itertools::Itertools;
 
-pub(crate) use self::conditions::{MatchCondition, restrict_join_times};
+pub(crate) use self::conditions::MatchCondition;
 use self::conditions::{list_match_conditions, list_one_sided_conditions};
-pub(crate) use self::layout::{TimeLayout, count_distinct_bounds, is_sorted_by};
-use self::layout::{describe_times, is_filter_key_type};
+use self::layout::describe_times;
+pub(crate) use self::layout::{TimeLayout, count_distinct_bounds, is_filter_key_type, is_sorted_by};
+pub(crate) use self::restriction::{restrict_deferred_scans, restrict_join_times};
 use crate::columns::get_column_index;
 use crate::cost::MERGE_SECONDS_PER_ROW;
 use crate::distribute::exchange::KEEP_ROWS;
@@ -67,10 +70,10 @@ impl Distributor {
         // A rewrite of a filtered join passes here again.
         let is_filtered = children.iter().any(|child| SharedRows::find_in(child).is_some());
         let mut candidates = Vec::new();
-        for side in [LEFT, RIGHT]
-            .into_iter()
-            .filter(|&side| join.columns.drops_unmatched_rows(side) && !join.matches_nulls() && !is_filtered)
-        {
+        let can_filter =
+            |&side: &usize| join.columns.drops_unmatched_rows(side) && !join.matches_nulls() && !is_filtered;
+        let sides = [LEFT, RIGHT].into_iter().filter(can_filter);
+        for side in sides.clone() {
             let mut conditions = list_match_conditions(&join, side);
             // The union of many half-infinite ranges covers nearly all times.
             if self.estimator.estimate_row_count(&children[1 - side])? <= 1.0 {
@@ -83,7 +86,16 @@ impl Distributor {
         }
         let best =
             candidates.into_iter().rev().max_by(|left, right| left.2.saved_seconds.total_cmp(&right.2.saved_seconds));
-        let Some((side, condition, filtered)) = best else { return Ok(Arc::clone(node)) };
+        let Some((side, condition, filtered)) = best else {
+            for side in sides {
+                let conditions = list_match_conditions(&join, side);
+                if let Some(input) = self.filter_by_key_source(&children[side], &children[1 - side], &conditions)? {
+                    children[side] = input;
+                    return replace_children_if_necessary(Arc::clone(node), children);
+                }
+            }
+            return Ok(Arc::clone(node));
+        };
         children[1 - side] = self.share_filter_source(&children[1 - side], &filtered, condition)?;
         children[side] = filtered.plan;
         replace_children_if_necessary(Arc::clone(node), children)
@@ -145,7 +157,8 @@ impl Distributor {
             let scan_key_count =
                 self.estimator.estimate_distinct_count(key.as_slice(), &(Arc::new(scan.clone()) as Plan))?;
             let scan_key_count = scan_key_count.max(key_index.map_or(0.0, |index| count_distinct_bounds(scan, index)));
-            let layout = time.as_ref().map(|time| describe_times(scan, time, is_sorted_by_key)).transpose()?.flatten();
+            let sorted_key = key_index.filter(|_| is_sorted_by_key).map(|index| (index, scan_key_count));
+            let layout = time.as_ref().map(|time| describe_times(scan, time, sorted_key)).transpose()?.flatten();
             let [selectivity, expected_selectivity] = counts.map(|[row_count, key_count]| {
                 // The join itself tests the keys of unsorted rows as cheaply.
                 let key_selectivity =
