@@ -36,7 +36,7 @@ pub use range_partition::{
 };
 pub use relabel::Relabel;
 pub use routing::{Partitioner, Routing};
-pub use work_counter::WorkCounter;
+pub use work_counter::{BufferedRows, WorkCounter};
 
 pub type Plan = Arc<dyn ExecutionPlan>;
 pub type Expression = Arc<dyn PhysicalExpr>;

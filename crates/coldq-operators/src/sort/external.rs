@@ -3,7 +3,7 @@
 //! DataFusion's external sort fills the memory pool before it spills, and then fails if the encoded keys of its
 //! in-memory merge need more than it kept free.
 
-use coldq_fragment::BatchStream;
+use coldq_fragment::{BatchStream, BufferedRows};
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -39,6 +39,7 @@ pub(crate) async fn sort_externally(
     let manager = create_spill_manager(schema.clone(), context);
     let max_run_bytes = get_memory_share(context, RUNS_PER_POOL);
     let (mut runs, mut is_finished, mut batch_size) = (Vec::new(), false, context.session_config().batch_size());
+    let mut row_count = 0;
     while !is_finished {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         while !is_finished && byte_count <= max_run_bytes {
@@ -55,6 +56,7 @@ pub(crate) async fn sort_externally(
         // The merge holds a row's key and its copy in the output too.
         batch_size = limit_batch_size(batch_size, rows.num_rows(), 4 * byte_count);
         let run_batch_size = (RUN_BATCH_BYTES * rows.num_rows() / byte_count.max(1)).clamp(1, RUN_BATCH_ROW_COUNT);
+        row_count += rows.num_rows();
         runs.extend(write_run(&rows, keys, run_batch_size, &manager)?);
     }
     let merge = StreamingMergeBuilder::new()
@@ -66,7 +68,7 @@ pub(crate) async fn sort_externally(
         .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
         .with_batch_size(batch_size)
         .with_reservation(MemoryConsumer::new("merging sorted runs").register(context.memory_pool()));
-    Ok(merge.build()?.boxed())
+    Ok(BufferedRows::new(row_count.min(fetch.unwrap_or(usize::MAX)), context).count_batches(merge.build()?.boxed()))
 }
 
 /// Returns `None` if `rows` is empty.

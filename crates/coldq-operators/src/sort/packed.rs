@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Plan, evaluate_to_array};
+use coldq_fragment::{BatchStream, BufferedRows, Plan, evaluate_to_array};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, make_comparator};
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type};
@@ -46,6 +46,7 @@ pub(crate) fn run_sort(node: Plan, context: Arc<TaskContext>) -> BatchStream {
                 return sort_externally(batches, node.schema(), sort.expr(), None, &context).await;
             }
         };
+        let buffered_rows = BufferedRows::new(batches.iter().map(RecordBatch::num_rows).sum(), &context);
         let mut batches = VecDeque::from(batches);
         if sort_within_batches(&mut batches, sort.expr())? {
             let mut byte_count = batches.iter().map(get_slice_memory_size).sum::<Result<usize>>()?;
@@ -54,7 +55,7 @@ pub(crate) fn run_sort(node: Plan, context: Arc<TaskContext>) -> BatchStream {
                 budget.try_resize(byte_count);
                 Ok(batch)
             };
-            return Ok(stream::iter(batches).map(emit_batch).boxed());
+            return Ok(buffered_rows.count_batches(stream::iter(batches).map(emit_batch).boxed()));
         }
         let rows = concatenate_batches(node.schema(), batches)?;
         let row_indices = UInt32Array::from(sort_row_indices(&rows, sort.expr())?);
@@ -66,7 +67,7 @@ pub(crate) fn run_sort(node: Plan, context: Arc<TaskContext>) -> BatchStream {
             let _reserved_until_the_end = &budget;
             Ok(take_record_batch(&rows, &row_indices.slice(offset, batch_size.min(rows.num_rows() - offset)))?)
         };
-        Ok(stream::iter(offsets.map(take_batch)).boxed())
+        Ok(buffered_rows.count_batches(stream::iter(offsets.map(take_batch)).boxed()))
     };
     batches.try_flatten_stream().boxed()
 }

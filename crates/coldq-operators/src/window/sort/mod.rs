@@ -16,7 +16,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Expression, Plan};
+use coldq_fragment::{BatchStream, BufferedRows, Expression, Plan};
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take, take_arrays};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -178,7 +178,9 @@ impl PartitionSort {
             if budget.try_resize(input.byte_count + largest_row_count * chunk_row_bytes) {
                 let key_ranks = layout.into_key_ranks();
                 let sorter = ChunkSorter::new(self, batches, &chunks, key_values, key_ranks, budget, input.byte_count);
-                return Ok(stream::iter(sorter.sort_chunks(chunks)).boxed());
+                let mut buffered_rows = BufferedRows::new(input.row_count, &context);
+                let batches = stream::iter(sorter.sort_chunks(chunks));
+                return Ok(batches.inspect_ok(move |batch| buffered_rows.complete_rows(batch.rows.num_rows())).boxed());
             }
             input.batches = batches;
         }
