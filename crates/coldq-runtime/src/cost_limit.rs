@@ -7,6 +7,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
+use coldq_protocol::cost::MAX_WORKER_COUNT;
 use coldq_protocol::{FailureKind, QueryFailure, Usage};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, timeout};
@@ -38,6 +39,8 @@ const STOP_REQUEST_DOLLARS: f64 = 0.0001;
 const MAX_STOP_REQUEST_FRACTION: f64 = 0.03;
 
 const REPLACEMENT_COST_FACTOR: u32 = 3;
+/// The fraction of the cost limit that the helpers of underestimated tasks may spend in a second.
+const MAX_HELPER_COST_FRACTION: f64 = 0.025;
 
 /// The cost at one age of the query.
 #[derive(Default)]
@@ -56,6 +59,12 @@ pub fn compute_worker_rate(worker_count: u32) -> f64 {
 }
 
 impl Query {
+    /// Returns how many helpers of underestimated tasks may run at once.
+    pub fn count_affordable_helpers(&self) -> u32 {
+        let dollars_per_second = self.plan.cost_limit_dollars.unwrap_or(f64::INFINITY) * MAX_HELPER_COST_FRACTION;
+        (dollars_per_second / compute_worker_rate(1)) as u32
+    }
+
     /// Returns the age from which the query would be above its cost limit if all workers ran without a heartbeat. One
     /// that does, other than a coordinator, then exits.
     pub fn find_unrecorded_exit_age(&self, worker_index: u32, generation: u32) -> Option<Duration> {
@@ -93,6 +102,9 @@ impl Query {
             let (own_usage, age) = (measure_own_usage(), self.get_age());
             let own_rate = (own_usage.compute_cost_dollars() / own_usage.worker_seconds).max(compute_worker_rate(1));
             let max_rate = get_rate(&sample).max(own_rate * f64::from(self.plan.count_workers())) * RATE_MARGIN_FACTOR;
+            // Helpers can multiply the rate at any time.
+            let max_rate =
+                max_rate.max(compute_worker_rate(self.count_affordable_helpers().min(MAX_WORKER_COUNT)) * 2.0);
             let projected_time = age.saturating_sub(sample.age) + sample.stop_delay.div_f64(RATE_MARGIN_FACTOR);
             if turn_age.is_some_and(|turn_age| age >= turn_age) {
                 turn_age = Some(scale_age(age, self.plan.count_coordinators()));

@@ -38,6 +38,8 @@ pub struct InvocationEstimate {
     /// The number of invocations for which it stands in the sample.
     pub weight: f64,
     pub usage: Usage,
+    /// When its heartbeat was written, and the part of `usage` that assumes that its helpers have run since then.
+    pub extrapolated_helper_usage: Option<(u64, Usage)>,
     /// The probability that it runs, times the number of its processes with its helpers.
     pub running_count: f64,
     /// Set for a call that is too recent to have a heartbeat, unless another call is known to have failed.
@@ -69,7 +71,14 @@ impl WorkerCensus {
             let keys = create_key(start_ms.unwrap_or(0))..=create_key(start_ms.unwrap_or(u32::MAX));
             let (mut usage, mut running_count) = (invocation.usage, invocation.running_count);
             if let Some((_, sample)) = ledger.samples.range(keys).next() {
-                usage = take_maximum(&usage, &sample.usage.add_scaled(&EXIT_USAGE, 1.0));
+                // An invocation has no open call of a helper when it commits.
+                if let Some((written_unix_ms, helper_usage)) = invocation.extrapolated_helper_usage
+                    && written_unix_ms <= plan.started_unix_ms + u64::from(sample.time_ms)
+                {
+                    usage = usage.add_scaled(&helper_usage, -1.0);
+                }
+                let sampled_usage = sample.usage.add_scaled(&sample.recorded_helper_usage.unwrap_or_default(), -1.0);
+                usage = take_maximum(&usage, &sampled_usage.add_scaled(&EXIT_USAGE, 1.0));
             } else if let Some(start_unix_ms) = invocation.expected_start_unix_ms {
                 let seconds = query.platform.get_time_since(start_unix_ms).as_secs_f64();
                 usage = take_maximum(&LATE_START_USAGE.add_scaled(&OVERDUE_USAGE, seconds), &young_usage);

@@ -27,14 +27,10 @@ pub const MIN_LEASE: Duration = Duration::from_millis(600);
 pub const MAX_UNPREDICTED_LEASE: Duration = Duration::from_millis(2400);
 pub const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(9600);
 const MAX_LEASE_EXPONENT: u8 = 6;
-/// Ages are rounded to steps of 6%, from 0.8 s to 20 minutes. Together the codes keep a heartbeat under 22 kB.
-const MIN_END_SECONDS: f64 = 0.8;
-const TIME_CODES_PER_OCTAVE: f64 = 12.0;
-const TIME_CODE_COUNT: u64 = 128;
-const FLAG_CODE_COUNT: u64 = 8 * 3;
+const FLAG_CODE_COUNT: u64 = 16 * 3;
 const LEASE_CODE_COUNT: u64 = MAX_LEASE_EXPONENT as u64 + 1;
 /// The object's size modulo this is the code of the state.
-const STATE_CODE_COUNT: u64 = 1 + FLAG_CODE_COUNT * LEASE_CODE_COUNT * TIME_CODE_COUNT;
+const STATE_CODE_COUNT: u64 = 1 + FLAG_CODE_COUNT * LEASE_CODE_COUNT;
 
 /// The longest time from one heartbeat to the next.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,10 +58,10 @@ pub struct WorkerProgress {
     /// True if it lately neither computed nor moved data, although it had work.
     pub is_stalled: bool,
     pub is_watchdog: bool,
-    /// `Some(true)` once it has had most of a core, and `Some(false)` if it has had work but never much of one.
+    /// `Some(true)` once it has had most of a core, and `Some(false)` if it is slow and has never had much of one.
     pub is_fast: Option<bool>,
-    /// The age of the query at which its latest splittable task was computed, or is predicted to be.
-    pub end_age: Option<Duration>,
+    /// True if it lately was ready to compute, but neither ran nor waited for a core.
+    pub is_slow: bool,
 }
 
 pub const WATCHDOG_PROGRESS: WorkerProgress = WorkerProgress {
@@ -74,7 +70,7 @@ pub const WATCHDOG_PROGRESS: WorkerProgress = WorkerProgress {
     is_stalled: false,
     is_watchdog: true,
     is_fast: None,
-    end_age: None,
+    is_slow: false,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -111,7 +107,7 @@ pub struct HeartbeatBody {
 pub struct Heartbeat {
     pub worker_index: u32,
     pub generation: u32,
-    /// Set for a watchdog, and for an invocation whose worker and generation another one has too. Only the census reads
+    /// Set for a watchdog, a helper, and an invocation whose worker and generation another one has too. Only the census reads
     /// their heartbeats.
     pub secondary_id: Option<u32>,
     pub state: WorkerState,
@@ -124,25 +120,18 @@ pub fn encode_heartbeat(progress: Option<WorkerProgress>, body: &HeartbeatBody) 
     let code = match progress {
         None => 0,
         Some(progress) => {
-            let time_code = progress.end_age.map_or(0, |age| {
-                let step_count = (age.as_secs_f64() / MIN_END_SECONDS).log2() * TIME_CODES_PER_OCTAVE;
-                (1 + step_count.round() as u64).min(TIME_CODE_COUNT - 1)
-            });
             let flags = u64::from(progress.is_contended)
                 + 2 * u64::from(progress.is_watchdog)
                 + 4 * u64::from(progress.is_stalled)
-                + 8 * progress.is_fast.map_or(0, |is_fast| 1 + u64::from(is_fast));
-            1 + flags + FLAG_CODE_COUNT * (u64::from(progress.lease.exponent) + LEASE_CODE_COUNT * time_code)
+                + 8 * u64::from(progress.is_slow)
+                + 16 * progress.is_fast.map_or(0, |is_fast| 1 + u64::from(is_fast));
+            1 + flags + FLAG_CODE_COUNT * u64::from(progress.lease.exponent)
         }
     };
     let mut bytes = postcard::to_stdvec(body).expect("a heartbeat is serializable");
     let size = (bytes.len() as u64).saturating_sub(code).next_multiple_of(STATE_CODE_COUNT) + code;
     bytes.resize(size as usize, 0);
     bytes.into()
-}
-
-fn decode_end_age(code: u64) -> Option<Duration> {
-    Some(Duration::from_secs_f64(MIN_END_SECONDS * (code.checked_sub(1)? as f64 / TIME_CODES_PER_OCTAVE).exp2()))
 }
 
 fn decode_state(object_size: u64) -> WorkerState {
@@ -152,12 +141,12 @@ fn decode_state(object_size: u64) -> WorkerState {
         code => ((code - 1) / FLAG_CODE_COUNT, (code - 1) % FLAG_CODE_COUNT),
     };
     WorkerState::Running(WorkerProgress {
-        lease: Lease { exponent: (code % LEASE_CODE_COUNT) as u8 },
-        end_age: decode_end_age(code / LEASE_CODE_COUNT),
+        lease: Lease { exponent: code as u8 },
         is_contended: flags & 1 != 0,
         is_watchdog: flags & 2 != 0,
         is_stalled: flags & 4 != 0,
-        is_fast: (flags >= 8).then_some(flags >= 16),
+        is_slow: flags & 8 != 0,
+        is_fast: (flags >= 16).then_some(flags >= 32),
     })
 }
 

@@ -87,6 +87,8 @@ pub struct UsageSample {
     pub usage: Usage,
     /// If the worker was invoked twice: the usage until the claim was decided, which the loser has too.
     pub twin_usage: Option<Usage>,
+    /// The part of `usage` that is also in the heartbeats of helpers.
+    pub recorded_helper_usage: Option<Usage>,
     /// The task whose commit carries the sample.
     pub task: TaskId,
 }
@@ -309,7 +311,11 @@ impl Projection<'_> {
             let factor = (seconds / mean_seconds).min(1.0) + later_seconds / mean_seconds.max(MIN_RATE_SECONDS);
             parts.extend([(usage, 1.0), (total_requests, factor / sample_count)]);
             let key = InvocationKey { worker_index, generation: 0, start_ms };
-            self.project_remainder(&key, &UsageSample { time_ms, usage, twin_usage: None, task }, parts);
+            self.project_remainder(
+                &key,
+                &UsageSample { time_ms, usage, twin_usage: None, recorded_helper_usage: None, task },
+                parts,
+            );
         }
     }
 }

@@ -157,8 +157,10 @@ impl<'a> Liveness<'a> {
         for heartbeat in listing.heartbeats.iter().flatten().filter(|heartbeat| heartbeat.secondary_id.is_none()) {
             let index = heartbeat.worker_index as usize;
             latest_generations[index] = heartbeat.generation.max(latest_generations[index]);
-            may_run[index] |=
-                heartbeat.state != WorkerState::Claimed && !must_have_exited(query, heartbeat.modified_unix_ms);
+            let response_unix_ms = query.call_log.find_response_unix_ms(heartbeat.worker_index, heartbeat.generation);
+            may_run[index] |= heartbeat.state != WorkerState::Claimed
+                && response_unix_ms.is_none_or(|unix_ms| unix_ms < heartbeat.modified_unix_ms)
+                && !must_have_exited(query, heartbeat.modified_unix_ms);
             is_recent[index] |= query.find_recent_progress(heartbeat).is_some();
         }
         let open_indices = end_unix_ms
@@ -272,6 +274,7 @@ impl<'a> Liveness<'a> {
                 start_ms: None,
                 weight: 1.0,
                 usage: usage.add_scaled(&OVERDUE_USAGE, seconds),
+                extrapolated_helper_usage: None,
                 running_count: is_running.into(),
                 expected_start_unix_ms: is_starting.then_some(start_unix_ms),
             }
@@ -333,6 +336,10 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
             start_ms: Some(body.worker_start_ms),
             weight,
             usage: body.usage.add_scaled(&usage_per_second, seconds * process_count),
+            extrapolated_helper_usage: Some((
+                body.written_unix_ms,
+                Usage::default().add_scaled(&usage_per_second, seconds * (process_count - 1.0)),
+            )),
             running_count: probability * process_count,
             expected_start_unix_ms: None,
         });
@@ -354,7 +361,10 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
     invocations.extend(calls.inspect(|call| unrecorded_seconds -= call.usage.worker_seconds));
     let has_twin = |(_, heartbeat): &&(_, &Heartbeat)| {
         let is_raced = plan.is_launch_raced && !plan.is_only_worker_raced() && !is_launch_throttled;
-        is_raced && heartbeat.generation == 0 && heartbeat.worker_index < plan.worker_count
+        is_raced
+            && heartbeat.secondary_id.is_none()
+            && heartbeat.generation == 0
+            && heartbeat.worker_index < plan.worker_count
     };
     let twin_count = workers.iter().filter(has_twin).count() as f64;
     let other_usage =

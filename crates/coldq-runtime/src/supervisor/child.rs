@@ -239,25 +239,22 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<(
         .chain([conditions.own_progress])
         .filter_map(|progress| progress.is_fast);
     let are_peers_fast = find_median(speeds.map(|is_fast| !is_fast)) == Some(false);
+    let is_slow = |child: &Child| are_peers_fast && child.is_running() && child.progress.is_fast == Some(false);
     let is_unlaunched = |child: &Child| {
         conditions.is_caller_lost && child.generation == 0 && matches!(child.phase, Phase::Starting { .. })
     };
     let get_timeout_factor = |child: &Child| if is_unlaunched(child) { 1 } else { timeout_factor };
     let is_straggler = |child: &Child| match classify_child(child, get_timeout_factor(child)) {
         _ if child.has_pending_request => false,
-        Verdict::Healthy => {
-            are_peers_fast
-                && child.is_running()
-                && child.progress.is_fast == Some(false)
-                && child.generation < MAX_SLOW_GENERATION
-        }
+        Verdict::Healthy => is_slow(child) && child.generation < MAX_SLOW_GENERATION,
         Verdict::Silent => true,
         Verdict::Stalled => child.generation < MAX_STALLED_GENERATION,
     };
     let is_certain = |child: &Child| {
         let may_have_crashed = !child.is_response_awaited && !conditions.is_standby && !child.progress.is_stalled;
-        may_have_crashed
-            || child.progress.is_fast == Some(false)
+        is_unlaunched(child)
+            || may_have_crashed && conditions.extra_margin < CONTENTION_MARGIN && queue_lateness < HEARTBEAT_MARGIN
+            || is_slow(child)
             || child.measure_lateness(conditions.listed_at) > CERTAIN_SILENCE + conditions.extra_margin + margin
     };
     children.iter().positions(is_straggler).map(|index| (index, is_certain(&children[index]))).collect()
@@ -321,6 +318,30 @@ mod tests {
             child.observe_heartbeat(heartbeat, Duration::ZERO, list_period);
         }
         assert!(!child.is_overdue(Instant::now() + interval, Duration::ZERO));
+    }
+
+    #[test]
+    fn low_cpu_share_needs_no_permit_only_beside_fast_peers() {
+        let now = Instant::now();
+        let create_progress = |is_fast| WorkerProgress { is_fast, ..WorkerProgress::default() };
+        for (is_fast, is_peer_fast, lateness_seconds, expected_stragglers) in [
+            (Some(false), true, 0, vec![(0, true)]),
+            (None, true, 0, vec![]),
+            (Some(false), false, 0, vec![]),
+            (Some(false), false, 1, vec![(0, false)]),
+        ] {
+            let phase = Phase::Running { etag: String::new(), due_at: now };
+            let child = Child { phase, progress: create_progress(is_fast), ..Child::new(0, now) };
+            let conditions = ListConditions {
+                listed_at: now + Duration::from_secs(lateness_seconds),
+                extra_margin: Duration::ZERO,
+                standby_delay: Duration::ZERO,
+                own_progress: create_progress(Some(is_peer_fast)),
+                is_caller_lost: false,
+                is_standby: true,
+            };
+            assert_eq!(find_stragglers(&[child], &conditions), expected_stragglers);
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::context::Worker;
-use super::forecast::CONTENTION_FACTOR;
+use super::forecast::{CONTENTION_FACTOR, MIN_STOPPED_FRACTION};
 use crate::failure_detector::{compute_congestion_margin, compute_queue_margin};
 use crate::heartbeat::{
     HeartbeatBody, Lease, MAX_RENEWAL_INTERVAL, MAX_UNPREDICTED_LEASE, MIN_LEASE, WorkerProgress,
@@ -61,6 +61,8 @@ pub struct Sample {
     time: Instant,
     /// While a task had work.
     busy_time: Duration,
+    /// See [`coldq_protocol::TaskExecutor::get_active_time`].
+    active_time: Duration,
     run_queue_time: Duration,
     /// With the bytes of unfinished responses.
     usage: Usage,
@@ -72,6 +74,8 @@ pub struct ActivityMonitor {
     previous: Sample,
     /// The start of the current measurement of contention.
     cpu_sample: Sample,
+    /// The start of the current measurement of slowness.
+    speed_sample: Sample,
     /// The highest share of a CPU that the worker has had while it had work.
     cpu_percent: Option<u8>,
     transferred_at: Instant,
@@ -89,6 +93,7 @@ impl ActivityMonitor {
             progress: WorkerProgress::default(),
             previous: sample,
             cpu_sample: sample,
+            speed_sample: sample,
             cpu_percent: None,
             transferred_at: sample.time,
             computed_at: sample.time,
@@ -109,6 +114,14 @@ impl ActivityMonitor {
                 sample.run_queue_time.saturating_sub(self.cpu_sample.run_queue_time) > busy_time / 2;
             self.cpu_sample = sample;
         }
+        let active_time = sample.active_time.saturating_sub(self.speed_sample.active_time);
+        if active_time >= MIN_CPU_SAMPLE_DURATION / 2 {
+            let start = std::mem::replace(&mut self.speed_sample, sample);
+            let stopped_seconds =
+                (active_time + start.run_queue_time).saturating_sub(sample.run_queue_time).as_secs_f64()
+                    - (sample.usage.cpu_seconds - start.usage.cpu_seconds);
+            progress.is_slow = stopped_seconds > MIN_STOPPED_FRACTION * active_time.as_secs_f64();
+        }
         let previous = std::mem::replace(&mut self.previous, sample);
         let (usage, seconds) =
             (sample.usage.add_scaled(&previous.usage, -1.0), (sample.time - previous.time).as_secs_f64());
@@ -125,7 +138,8 @@ impl ActivityMonitor {
             self.transferred_at = self.transferred_at.max(response_time.unwrap_or(self.transferred_at));
         }
         let run_queue_seconds = sample.run_queue_time.saturating_sub(previous.run_queue_time).as_secs_f64();
-        let is_computing = usage.cpu_seconds + run_queue_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds;
+        let is_computing = usage.cpu_seconds + run_queue_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds
+            || worker.is_slowdown_shared() && sample.active_time > previous.active_time;
         // A worker that cannot read its producers' commits runs those producers itself, which is no progress.
         if is_computing && worker.steal_lock.try_lock().is_ok() {
             self.computed_at = sample.time;
@@ -141,19 +155,16 @@ impl ActivityMonitor {
         let oldest_request = worker.query.platform.request_meter.pending_requests.find_oldest_request();
         progress.is_stalled = oldest_request.is_some_and(|(_, age)| age.min(inactive_time) >= stall_duration)
             || self.transferred_at.max(self.blocked_since).elapsed() >= stall_duration * COMPUTATION_STALL_FACTOR;
-        let forecast = worker.forecast.lock().clone();
-        let mut forecast = forecast.lock();
         // A replacement would discard the work of the helpers.
         let is_dividing = worker.is_dividing();
         progress.is_stalled &= !is_dividing;
         progress.is_fast = match self.cpu_percent {
             Some(40..) => Some(true),
-            Some(..20) if !is_dividing && !progress.is_contended && congestion_margin.is_zero() => Some(false),
+            // A worker that waits for the store has a low share too.
+            Some(..20) if progress.is_slow && !is_dividing => Some(false),
             _ => None,
         };
-        let age = worker.query.get_age();
-        progress.end_age = forecast.predict_end_age(age);
-        let remaining_time = progress.end_age.and_then(|end_age| end_age.checked_sub(age));
+        let remaining_time = worker.predicted_end.lock().lock().map(|end| end - sample.time);
 
         let attempts = worker.running_attempts.list_attempts();
         if attempts != self.attempts.0 {
@@ -188,6 +199,7 @@ impl Worker {
         Sample {
             time: Instant::now(),
             busy_time: self.get_busy_time(),
+            active_time: self.executor.get_active_time(),
             run_queue_time: (self.query.platform.run_queue_meter)(),
             usage: Usage { bytes_read: usage.bytes_read + received_bytes, ..usage },
             uploading_bytes,
@@ -203,10 +215,7 @@ impl Worker {
         let meter = &self.query.platform.request_meter;
         let last_error = meter.find_last_error(self.started_at);
         HeartbeatBody {
-            usage: self
-                .measure_usage()
-                .add_scaled(&self.estimate_helper_usage(), 1.0)
-                .add_scaled(&self.task_calls.estimate_usage(), 1.0),
+            usage: self.measure_heartbeat_usage().add_scaled(&self.task_calls.estimate_usage(), 1.0),
             written_unix_ms: self.query.platform.get_unix_ms(),
             running_helper_count: self.count_running_helpers() + self.task_calls.count_open_calls(),
             is_launch_throttled: self.query.is_launch_throttled.load(Ordering::Relaxed),

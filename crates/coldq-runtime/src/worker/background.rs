@@ -38,6 +38,7 @@ impl Worker {
             error = self.wait_for_unrecorded_cost_limit(), if !self.is_coordinator() => {
                 return WorkerEnd::Disconnected(error);
             }
+            never = self.watch_peer_speeds() => match never {},
             never = self.query.replace_lost_client().then(|()| pending()), if self.is_coordinator() => never,
         })
     }
@@ -80,7 +81,9 @@ impl Worker {
     }
 
     async fn write_heartbeats(&self) -> Result<Infallible, CloudError> {
-        if self.role != Role::Worker {
+        if let Role::Helper { .. } = self.role {
+            return Ok(self.write_helper_heartbeats().await);
+        } else if self.role != Role::Worker {
             return pending().await;
         }
         self.query.call_log.start_registration();

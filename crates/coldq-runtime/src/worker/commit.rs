@@ -24,6 +24,8 @@ use crate::usage_ledger::{InvocationKey, UsageSample};
 
 /// The first check of whether an attempt that takes longer than its peers has been overtaken.
 const MIN_OVERTAKEN_CHECK_DELAY: Duration = Duration::from_secs(1);
+/// A helper often loses its race. These checks add 5% to its price.
+const HELPER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Worker {
     /// Returns this invocation's usage so far.
@@ -33,7 +35,9 @@ impl Worker {
         let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or(usage));
         let usage =
             usage.add_scaled(&self.estimate_helper_usage(), 1.0).add_scaled(&self.task_calls.estimate_usage(), 1.0);
-        let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage, twin_usage, task };
+        let recorded_helper_usage = self.estimate_recorded_helper_usage();
+        let sample =
+            UsageSample { time_ms: self.query.get_timeline_ms(), usage, twin_usage, recorded_helper_usage, task };
         (InvocationKey { worker_index, generation, start_ms }, sample)
     }
 
@@ -149,7 +153,7 @@ impl Worker {
     }
 
     /// Returns if another attempt commits the task. It looks at once if `may_be_committed`, and again whenever the own
-    /// attempt has taken twice as long.
+    /// attempt has taken twice as long. A helper looks more often.
     pub async fn wait_for_other_commit(&self, task: TaskId, may_be_committed: bool) {
         // Other polls find the outcome and the decisions.
         if self.query.plan.phases.list_phases().any(|phase| phase.get_last_task() == task) {
@@ -161,7 +165,11 @@ impl Worker {
                 sleep(self.get_typical_duration(task.stage_index) * 2 + MIN_OVERTAKEN_CHECK_DELAY).await;
             }
             while !self.probe_committer(task).await {
-                sleep(started_at.elapsed().max(MIN_OVERTAKEN_CHECK_DELAY)).await;
+                sleep(match self.role {
+                    Role::Helper { .. } => HELPER_CHECK_INTERVAL + started_at.elapsed() / 16,
+                    _ => started_at.elapsed().max(MIN_OVERTAKEN_CHECK_DELAY),
+                })
+                .await;
             }
         };
         tokio::select! {

@@ -15,11 +15,11 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::activity::RunningAttempts;
-use super::forecast::SharedForecast;
+use super::forecast::PredictedEnd;
+use super::helper_calls::HelperCalls;
 use super::memory_sharing::MemorySharing;
 use super::readiness::KnownCommits;
 use super::scope::Scope;
-use super::split::HelperCall;
 use super::stopwatch::Stopwatch;
 use super::waves::TaskCalls;
 use crate::commit_object::SliceRecord;
@@ -88,8 +88,10 @@ pub struct Worker {
     /// Slices of commits that this invocation won, for those of its own tasks that read them.
     pub own_slices: Mutex<BTreeMap<ReadId, Vec<SliceRecord>>>,
     /// Of the latest own task that can be split.
-    pub forecast: Mutex<SharedForecast>,
-    pub helpers: Mutex<Vec<HelperCall>>,
+    pub predicted_end: Mutex<PredictedEnd>,
+    /// See [`Self::check_are_peers_slow`].
+    pub are_peers_slow: AtomicBool,
+    pub helpers: HelperCalls,
     pub task_calls: TaskCalls,
     pub running_attempts: RunningAttempts,
     /// Runs while an executor does, and while one waits for a producer.
@@ -151,8 +153,9 @@ impl Worker {
             committing_task: Mutex::default(),
             commit_notify: Notify::new(),
             own_slices: Mutex::default(),
-            forecast: Mutex::default(),
-            helpers: Mutex::default(),
+            predicted_end: Mutex::default(),
+            are_peers_slow: AtomicBool::new(false),
+            helpers: HelperCalls::default(),
             task_calls: TaskCalls::default(),
             running_attempts: RunningAttempts::default(),
             execution_time: Stopwatch::default(),

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use coldq_protocol::WorkCount;
 use coldq_protocol::cost::LINK_BYTES_PER_SECOND;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// A shorter observation mostly shows the latency of single requests.
 const MIN_OBSERVATION_SECONDS: f64 = 0.39;
@@ -17,27 +17,12 @@ const BURST_BYTES_PER_SECOND: f64 = 3.0 * LINK_BYTES_PER_SECOND;
 /// A worker is contended if it waits for a core for this fraction of the time.
 const MIN_CONTENDED_FRACTION: f64 = 0.25;
 /// A worker is slow if, for this fraction of the time, it is ready to compute but neither runs nor waits for a core.
-const MIN_STOPPED_FRACTION: f64 = 0.35;
+pub const MIN_STOPPED_FRACTION: f64 = 0.35;
 /// A worker that waits for a core speeds up by about this factor when its neighbors end.
 pub const CONTENTION_FACTOR: u32 = 2;
 
-pub type SharedForecast = Arc<Mutex<Forecast>>;
-
-/// What a worker's heartbeats know about its own task.
-#[derive(Default)]
-pub enum Forecast {
-    #[default]
-    Unknown,
-    /// Has the query's age at the predicted end.
-    Running(Option<Duration>),
-}
-
-impl Forecast {
-    /// Returns the query's age at the end of the task, if the query now has `age`.
-    pub fn predict_end_age(&mut self, age: Duration) -> Option<Duration> {
-        if let Self::Running(end_age) = self { Some(age.max((*end_age)?)) } else { None }
-    }
-}
+/// When an attempt will end, while its rate is known. It sets the lease of its worker.
+pub type PredictedEnd = Arc<Mutex<Option<Instant>>>;
 
 /// Cumulative figures of one attempt and its process.
 #[derive(Debug, Clone, Copy, Default)]

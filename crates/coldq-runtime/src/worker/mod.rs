@@ -10,6 +10,7 @@ mod commit_list;
 mod context;
 mod decision;
 mod forecast;
+mod helper_calls;
 mod input;
 mod local_completion;
 mod memory_sharing;
@@ -118,7 +119,10 @@ async fn run_decoded_invocation(
         let executor = worker.executor.clone();
         return Box::pin(run_decoded_invocation(invocation, invoked_at, time_limit, platform, executor)).await;
     }
-    Ok(encode_record(&Reply { usage: worker.measure_usage(), ..reply }))
+    // The invocation of one task has no heartbeat or report that could carry the usage of its helpers.
+    let is_task_call = matches!(worker.role, Role::Task(_));
+    let usage = if is_task_call { worker.measure_heartbeat_usage() } else { worker.measure_usage() };
+    Ok(encode_record(&Reply { usage, ..reply }))
 }
 
 async fn run_worker(worker: &Arc<Worker>) -> WorkerEnd {

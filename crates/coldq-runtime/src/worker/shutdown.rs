@@ -205,7 +205,8 @@ impl Worker {
             || self.query.plan.needs_last_heartbeat(self.index, self.generation)
             || self.query.plan.phases.list_phases().any(Phase::has_waves)
             || scratch.poll_abandoned_writes();
-        if self.role == Role::Worker && !self.is_superseded() && needs_heartbeat {
+        let is_recorded_helper = matches!(self.role, Role::Helper { .. }) && self.secondary_id.get().is_some();
+        if self.role == Role::Worker && !self.is_superseded() && needs_heartbeat || is_recorded_helper {
             self.write_heartbeat(None).await?;
         }
         timeout(LATE_WRITE_TIMEOUT, scratch.finish_all_writes()).await.ok();

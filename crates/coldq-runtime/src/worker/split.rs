@@ -24,27 +24,16 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::attempt::{Attempt, AttemptOutput, PieceOutput};
 use super::context::{Worker, WorkerEnd};
-use super::forecast::{Forecast, SharedForecast};
+use super::forecast::PredictedEnd;
 use super::split_policy::SplitPlan;
 use crate::error::convert_to_failure;
 use crate::plan::{Reply, Role, TaskId, decode_blob, encode_blob};
-use crate::worker_census::START_DELAY;
 
 /// After this multiple of the time that three quarters of the pieces took, a second helper and the worker compute a missing one.
 const OVERDUE_FACTOR: f64 = 1.4;
 
 /// A worker whose own attempt still runs calls a third helper instead, after this multiple of that time.
 const LAST_CALL_FACTOR: f64 = 2.5;
-
-/// One invocation of a helper, whose usage counts as its worker's.
-pub struct HelperCall {
-    started_at: Instant,
-    /// After this time the helper is probably stalled too.
-    expires_at: Instant,
-    /// When the worker stopped waiting for the response.
-    abandoned_at: Option<Instant>,
-    usage: Option<Usage>,
-}
 
 /// Calls its function when it is dropped.
 struct DropGuard<F: FnMut()>(F);
@@ -69,7 +58,7 @@ impl Worker {
         // The coordinators that race the owner are its backups already.
         let is_racing = kind == AttemptKind::Planned && plan.get_owner(task) != self.index;
         plan.policy.max_piece_count > 1
-            // The reported cost of a query whose stages each have one task would leave out or repeat its helpers.
+            // Short helpers write no heartbeat, so their duplicates and lost responses would be much of such a query's cost.
             && (plan.list_stages().any(|(_, stage)| stage.task_count > 1) || plan.policy.forces_division)
             && piece.can_add_cut()
             && !is_racing
@@ -87,19 +76,19 @@ impl Worker {
         if !self.may_divide(&attempt) {
             return own_output.await;
         }
-        let forecast = SharedForecast::default();
+        let predicted_end = PredictedEnd::default();
         if kind != AttemptKind::Stolen {
-            *self.forecast.lock() = forecast.clone();
+            *self.predicted_end.lock() = predicted_end.clone();
         }
         let forced_plan = self.draw_forced_plan(&attempt);
         let wait_for_plan = async {
-            let _reset = DropGuard(|| *forecast.lock() = Forecast::Unknown);
+            let _reset = DropGuard(|| *predicted_end.lock() = None);
             match forced_plan {
                 Some((delay, split)) => {
                     sleep(delay).await;
                     split
                 }
-                None => self.wait_until_lagging(&attempt, &forecast).await,
+                None => self.wait_until_lagging(&attempt, &predicted_end).await,
             }
         };
         let (split, is_running) = tokio::select! {
@@ -203,7 +192,7 @@ impl Worker {
         let mut pieces: FuturesUnordered<_> = (0..count).map(&compute_piece).collect();
         let mut outputs = Vec::new();
         if count == 1 {
-            quorum_duration.set(duration.mul_f64(OVERDUE_FACTOR)).ok();
+            quorum_duration.set(duration).ok();
         }
         while let Some(output) = pieces.try_next().await? {
             outputs.push(output);
@@ -220,42 +209,19 @@ impl Worker {
         if self.query.is_launch_throttled.load(Ordering::Relaxed) {
             return None;
         }
-        let call_index = {
-            let mut calls = self.helpers.lock();
-            calls.push(HelperCall { started_at: Instant::now(), expires_at, abandoned_at: None, usage: None });
-            calls.len() - 1
-        };
-        let _call = DropGuard(|| self.helpers.lock()[call_index].abandoned_at = Some(Instant::now()));
+        let call_index = self.helpers.record_call(expires_at);
+        let _call = DropGuard(|| self.helpers.close_call(call_index));
         let reply = match self.query.invoke_worker(self.index, self.generation, Role::Helper { task, piece }, 0).await {
             Ok(response) => decode_record::<Reply>(&response.payload).ok(),
             Err(error) => {
                 self.query.is_launch_throttled.fetch_or(error.kind == CloudErrorKind::Throttled, Ordering::Relaxed);
+                self.helpers.record_lost_response(call_index);
                 error.is_without_effect().then(Reply::default)
             }
         }?;
         let (output, nested_usage) = decode_blob::<(PieceOutput, Usage)>(&reply.piece).ok().unzip();
-        self.helpers.lock()[call_index].usage = Some(reply.usage.add_scaled(&nested_usage.unwrap_or_default(), 1.0));
+        self.helpers.record_usage(call_index, reply.usage, nested_usage.unwrap_or_default());
         output
-    }
-
-    /// Returns true while a helper is expected to respond.
-    pub fn is_dividing(&self) -> bool {
-        self.helpers.lock().iter().any(|call| call.abandoned_at.is_none() && Instant::now() < call.expires_at)
-    }
-
-    pub fn count_running_helpers(&self) -> u32 {
-        self.helpers.lock().iter().filter(|call| call.abandoned_at.is_none()).count() as u32
-    }
-
-    pub fn estimate_helper_usage(&self) -> Usage {
-        let estimate_usage = |call: &HelperCall| {
-            let duration = call.abandoned_at.unwrap_or_else(Instant::now) - (call.started_at + START_DELAY);
-            Usage { worker_seconds: duration.as_secs_f64(), invocation_count: 1, ..Usage::default() }
-        };
-        let calls = self.helpers.lock();
-        Usage::sum_scaled(&Vec::from_iter(
-            calls.iter().map(|call| (call.usage.unwrap_or_else(|| estimate_usage(call)), 1.0)),
-        ))
     }
 
     /// A transient error is left to the task's worker, which repeats the piece.

@@ -1,11 +1,65 @@
-//! How many of the other tasks of a stage have committed.
+//! How many of the other tasks of a stage have committed, and whether the other workers are slow.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering;
+
+use tokio::time::{Instant, sleep};
 
 use super::context::Worker;
 use crate::commit_object::COMMITTER_LENGTH;
+use crate::heartbeat::{MIN_LEASE, WorkerState};
 use crate::plan::TaskId;
 use crate::worker_census::list_commits;
 
+/// With fewer siblings, the workers that the client has launched are added to the sample.
+const MIN_SIBLING_COUNT: usize = 4;
+
 impl Worker {
+    /// Returns true if this worker and most of its peers are slow. Another invocation would then be slow too.
+    pub fn is_slowdown_shared(&self) -> bool {
+        self.query.progress.lock().is_slow && self.are_peers_slow.load(Ordering::Relaxed)
+    }
+
+    /// Sends requests only while this worker is slow.
+    pub async fn watch_peer_speeds(&self) -> Infallible {
+        let mut slow_since = Instant::now();
+        loop {
+            sleep(MIN_LEASE + slow_since.elapsed() / 4).await;
+            if self.query.progress.lock().is_slow {
+                self.check_are_peers_slow().await;
+            } else {
+                slow_since = Instant::now();
+            }
+        }
+    }
+
+    /// Returns true once two thirds of a sample of workers have been found slow.
+    pub async fn check_are_peers_slow(&self) -> bool {
+        if !self.are_peers_slow.load(Ordering::Relaxed) {
+            let parent_index = self.query.plan.find_parent(self.index);
+            let mut flags = self.list_slowness_flags(parent_index).await;
+            if flags.len() < MIN_SIBLING_COUNT && parent_index.is_some() {
+                flags.extend(self.list_slowness_flags(None).await);
+            }
+            let slow_count = flags.iter().filter(|&&is_slow| is_slow).count();
+            self.are_peers_slow.fetch_or(slow_count >= 2 && 3 * slow_count > 2 * flags.len(), Ordering::Relaxed);
+        }
+        self.are_peers_slow.load(Ordering::Relaxed)
+    }
+
+    /// Returns [`crate::heartbeat::WorkerProgress::is_slow`] of the other children of `parent_index`.
+    async fn list_slowness_flags(&self, parent_index: Option<u32>) -> Vec<bool> {
+        let heartbeats = self.query.list_heartbeats(parent_index, None).await.unwrap_or_default();
+        let flags = heartbeats.iter().filter_map(|heartbeat| match heartbeat.state {
+            _ if heartbeat.worker_index == self.index => None,
+            WorkerState::Running(progress) => Some(progress.is_slow),
+            // Otherwise the slow workers would be the majority once the fast ones have exited.
+            WorkerState::Finished => Some(false),
+            WorkerState::Claimed => None,
+        });
+        flags.collect()
+    }
+
     /// Returns the committed fraction of the peers in the shard of a random one. `task` must have a peer. Only
     /// the stage's last wave counts.
     ///

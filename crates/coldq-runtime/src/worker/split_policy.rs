@@ -4,7 +4,7 @@
 //! |---|---|
 //! | It has more work than its stage was sized for | As many as the planner would have made tasks of it, if all running peers are like it |
 //! | It is among the last | One for each peer that has committed beyond the first half, shared among the running ones |
-//! | The platform runs its worker slowly | Any number, once a few peers' commits show that they are faster |
+//! | The platform runs its worker slowly | Any number, once a few peers have committed, unless most workers are slow too |
 //!
 //! Waits for a core or for the store are no work. So a wait that the peers share divides nothing until most of them have
 //! ended. Helpers would otherwise slow the other tasks down, which would then be divided too.
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::attempt::Attempt;
 use super::context::Worker;
-use super::forecast::{CONTENTION_FACTOR, Estimate, Forecast, RateHistory, RateSample, SharedForecast};
+use super::forecast::{CONTENTION_FACTOR, Estimate, PredictedEnd, RateHistory, RateSample};
 use crate::failure_detector::compute_congestion_margin;
 use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
 
@@ -39,8 +39,6 @@ const MIN_UNDERESTIMATE_FACTOR: f64 = 1.5;
 /// A task lags its committed peers if its remaining time is this fraction of its age: on a healthy worker, and on a
 /// slow one, which compares itself with the earliest peers.
 const MIN_LAG_FRACTIONS: [f64; 2] = [0.2, 0.5];
-/// 512 helpers cost $0.03 in the 2 s until the cost limit notices them. Under a lower limit, work is no reason.
-const MIN_COST_LIMIT_DOLLARS: f64 = 0.1;
 /// More running tasks than this would get under four of 512 helpers each, and the undivided ones would end as late.
 const MAX_DIVIDING_COUNT: f64 = 128.0;
 /// If a GET and a LIST take longer, the store is overloaded, and helpers would only add to its load.
@@ -68,8 +66,10 @@ struct Conditions {
     sibling_count: Option<u32>,
     /// Its `max_task_count` limits the stage's running tasks and pieces.
     cost_model: CostModel,
-    is_store_congested: bool,
-    can_afford_helpers: bool,
+    /// True if the store is congested or most workers are slow, so that helpers would lag too.
+    is_delay_shared: bool,
+    /// The most helpers that the cost limit allows at once.
+    affordable_count: u32,
 }
 
 impl Conditions {
@@ -95,17 +95,17 @@ impl Conditions {
         let running_count = task_count * f64::from(self.sibling_count.unwrap_or(1));
         let work_seconds = (estimate.finished_work_seconds + estimate.remaining_work_seconds) * estimate.burst_fraction;
         let work_plan = self.plan_pieces(
-            f64::from(cost_model.choose_task_count(running_count * work_seconds).min(cost_model.max_task_count))
+            f64::from(cost_model.choose_task_count(running_count * work_seconds).min(self.affordable_count))
                 / running_count,
             estimate.remaining_work_seconds / MIN_WORK_GAIN_FACTORS[usize::from(estimate.is_contended)],
         );
-        let work_plan = work_plan
-            .filter(|_| self.can_afford_helpers && work_seconds > MIN_UNDERESTIMATE_FACTOR * self.planned_seconds);
+        let work_plan = work_plan.filter(|_| work_seconds > MIN_UNDERESTIMATE_FACTOR * self.planned_seconds);
         let is_worthwhile = running_count <= MAX_DIVIDING_COUNT
             && estimate.remaining_seconds > MIN_LAG_FRACTIONS[0] * estimate.running_seconds;
         let work_plan = work_plan.filter(|_| is_worthwhile);
-        // The worker of a piece's task repeats it if it is late.
-        if self.sibling_count.is_some() || self.is_store_congested {
+        // The caller repeats a late piece, but a slow helper knows that sooner.
+        let is_piece = self.sibling_count.is_some();
+        if is_piece && !estimate.is_slow || self.is_delay_shared {
             return work_plan;
         }
         let is_waiting = !estimate.is_contended && estimate.remaining_seconds > 2.0 * estimate.remaining_work_seconds;
@@ -115,8 +115,11 @@ impl Conditions {
             return work_plan;
         }
         let vacated_count = (committed_fraction - 0.5) / (1.0 - committed_fraction);
-        let allowed_count = if estimate.is_slow && is_far_behind && committed_fraction >= MIN_FASTER_PEER_FRACTION {
+        let has_faster_peers = is_piece || committed_fraction >= MIN_FASTER_PEER_FRACTION;
+        let allowed_count = if estimate.is_slow && is_far_behind && has_faster_peers {
             f64::INFINITY
+        } else if is_piece {
+            0.0
         } else if is_waiting {
             // Its pieces are backups, which the limit of running tasks leaves out.
             vacated_count.ceil()
@@ -130,8 +133,8 @@ impl Conditions {
 }
 
 impl Worker {
-    /// Returns once `attempt` should be divided. Meanwhile it publishes its predictions in `forecast`.
-    pub async fn wait_until_lagging(&self, attempt: &Attempt, forecast: &SharedForecast) -> SplitPlan {
+    /// Returns once `attempt` should be divided. Meanwhile it publishes its predictions in `predicted_end`.
+    pub async fn wait_until_lagging(&self, attempt: &Attempt, predicted_end: &PredictedEnd) -> SplitPlan {
         let (query, task, started_at) = (&self.query, attempt.task, Instant::now());
         let has_peers = query.plan.get_stage(task.stage_index).task_count > 1;
         let mut committed_fraction = if has_peers { 0.0 } else { 1.0 };
@@ -152,8 +155,8 @@ impl Worker {
             let starved_time = starved_time * u32::from(oldest_request.is_none_or(|(_, age)| age < MAX_CHECK_DURATION));
             seconds += slept_at.elapsed().saturating_sub(starved_time).as_secs_f64();
             let estimate = history.add_sample(self.sample_rate(attempt, seconds));
-            let end_age = query.get_age() + Duration::from_secs_f64(estimate.remaining_seconds);
-            *forecast.lock() = Forecast::Running(estimate.has_rate.then_some(end_age));
+            *predicted_end.lock() =
+                estimate.has_rate.then(|| Instant::now() + Duration::from_secs_f64(estimate.remaining_seconds));
             // Helpers would be throttled or wait for producers too.
             let previous_count = std::mem::replace(&mut throttled_count, self.measure_usage().throttled_request_count);
             if throttled_count > previous_count
@@ -180,6 +183,9 @@ impl Worker {
                 // If all workers are slow, the peers showed no progress either before their commits.
                 let lag_seconds = first_commit_seen_at.get_or_insert(checked_at).elapsed().as_secs_f64();
                 conditions.estimate.remaining_seconds -= (estimate.idle_seconds - lag_seconds / 2.0).max(0.0);
+            }
+            if estimate.is_slow && conditions.plan_split(committed_fraction).is_some() {
+                conditions.is_delay_shared |= self.check_are_peers_slow().await;
             }
             let Some(plan) = conditions.plan_split(committed_fraction) else { continue };
             let max_piece_count = self.acquire_helpers(plan.piece_count).await;
@@ -242,8 +248,11 @@ impl Worker {
             planned_seconds: stage.estimated_task_seconds,
             sibling_count: (piece != Piece::WHOLE_TASK).then(|| piece.estimate_piece_count()),
             cost_model: CostModel { max_task_count, ..plan.graph.cost_model },
-            can_afford_helpers: plan.cost_limit_dollars.is_none_or(|dollars| dollars >= MIN_COST_LIMIT_DOLLARS),
-            is_store_congested: !estimate.is_slow && !compute_congestion_margin(&self.query.platform).is_zero(),
+            affordable_count: self.query.count_affordable_helpers(),
+            is_delay_shared: match estimate.is_slow {
+                true => self.are_peers_slow.load(Ordering::Relaxed),
+                false => self.is_slowdown_shared() || !compute_congestion_margin(&self.query.platform).is_zero(),
+            },
         }
     }
 }
@@ -255,7 +264,7 @@ mod tests {
     fn count_pieces(peer_count: u32, committed_fraction: f64, estimate: Estimate) -> u32 {
         let conditions = Conditions {
             estimate,
-            can_afford_helpers: true,
+            affordable_count: u32::MAX,
             can_resume: true,
             max_piece_count: 16,
             peer_count,

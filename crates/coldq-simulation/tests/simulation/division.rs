@@ -1,8 +1,14 @@
 //! Tasks that are divided on their own measured rate. Every run also checks its answer.
 
+use std::time::Duration;
+
+use anyhow::ensure;
+use coldq_protocol::FailureKind;
 use coldq_protocol::cost::CostModel;
-use coldq_runtime::Policy;
-use coldq_simulation::{Cluster, Division, QueryModel, Scenario, ScenarioRun, StageModel};
+use coldq_runtime::{Policy, QueryRequest};
+use coldq_simulation::{Cluster, Division, QueryModel, Scenario, ScenarioRun, Shape, StageModel, Workload};
+
+use crate::{create_builder, run_with_seeds};
 
 fn run_query(machine_count: usize, query: QueryModel) -> ScenarioRun {
     let scenario = Scenario {
@@ -56,4 +62,55 @@ fn pieces_count_toward_the_limit_of_workers() {
     let query = QueryModel::new([StageModel { cpu_estimate_factor: 0.02, ..StageModel::new_scan(2, 50e6, 20.0) }]);
     let run = run_query(60, QueryModel { cost_model: CostModel { max_task_count: 2, ..CostModel::DEFAULT }, ..query });
     assert!(run.counters.helper_count <= 2, "helper_count={}", run.counters.helper_count);
+}
+
+/// Returns a query whose `task_count` scan tasks each take `task_seconds`, and were planned for 0.2 s.
+fn build_underestimated_scan(task_count: u32, task_seconds: f64) -> Workload {
+    let mut builder = create_builder(task_seconds);
+    builder.underestimate_factor = task_seconds / 0.2;
+    builder.build_shape(Shape::Scan, task_count, 1)
+}
+
+#[test]
+fn reported_cost_includes_helpers() {
+    for (task_count, task_seconds) in [(2, 4.0), (4, 12.0), (2, 200.0), (16, 30.0)] {
+        let workload = build_underestimated_scan(task_count, task_seconds);
+        let runs = run_with_seeds("fault-free", 3, async |world| {
+            let request = world.create_request(Duration::from_secs(60));
+            let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            let seconds = world.started_at.elapsed().as_secs_f64();
+            world.wait_until_idle().await;
+            let counters = world.get_counters();
+            ensure!(outcome.result.is_ok() && counters.returned_piece_count > 1, "counters={counters:?}");
+            Ok((seconds, outcome.statistics.cost_dollars / counters.usage.compute_cost_dollars()))
+        });
+        assert!(
+            runs.iter().all(|&(seconds, ratio)| seconds < task_seconds && (0.9..1.1).contains(&ratio)),
+            "task_count={task_count}, task_seconds={task_seconds}: {runs:?}"
+        );
+    }
+}
+
+#[test]
+fn cost_limit_counts_nested_helpers_and_those_whose_response_is_lost() {
+    let workload = build_underestimated_scan(2, 40_000.0);
+    for (limit_dollars, are_responses_lost) in [(0.01, false), (0.05, false), (0.3, false), (0.05, true)] {
+        let ratios = run_with_seeds("fault-free", 2, async |world| {
+            world.change_faults(|faults| faults.are_invoke_responses_lost = are_responses_lost);
+            let request = QueryRequest {
+                cost_limit_dollars: Some(limit_dollars),
+                ..world.create_request(Duration::from_secs(600))
+            };
+            let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            world.wait_until_idle().await;
+            ensure!(outcome.result.is_err_and(|failure| failure.kind == FailureKind::CostLimit));
+            let counters = world.get_counters();
+            ensure!(limit_dollars < 0.3 || counters.helper_count > 100, "counters={counters:?}");
+            Ok(counters.usage.compute_cost_dollars() / limit_dollars)
+        });
+        assert!(
+            ratios.iter().all(|ratio| (0.8..1.2).contains(ratio)),
+            "limit_dollars={limit_dollars}, are_responses_lost={are_responses_lost}: {ratios:?}"
+        );
+    }
 }

@@ -87,9 +87,7 @@ fn slowdown_of_all_workers_launches_no_backups() {
     }
 }
 
-/// Known issue: at a fiftieth of a CPU, tasks show no progress, and their work is repeated.
 #[test]
-#[should_panic(expected = "counters=")]
 fn extreme_slowdown_of_all_processors_launches_no_backups() {
     let workload = build_workload(Shape::Shuffle, 256, 0.2);
     let mut profile = coldq_profile::Profile::load("fault-free").unwrap();
@@ -168,11 +166,8 @@ fn statistics_count_each_task_once_under_chaos() {
 fn progress_shows_commits_workers_and_cost() {
     let workload = build_workload(Shape::Shuffle, 64, 4.0);
     run_with_seeds("fault-free", 1, async |world| {
-        let handle = world
-            .start_client()
-            .with_policy(Policy { max_piece_count: 1, ..Policy::default() })
-            .submit_query(world.create_request(Duration::from_secs(60)), &workload.graph)
-            .await?;
+        let handle =
+            world.start_client().submit_query(world.create_request(Duration::from_secs(60)), &workload.graph).await?;
         tokio::time::sleep(Duration::from_secs(8)).await;
         // A stage is listed once its inputs are known to have commits.
         handle.read_progress().await?;
