@@ -10,7 +10,8 @@
 //! | First replacement of a worker | The heartbeat of generation 1 | W |
 //! | Further replacement of a coordinator | The heartbeat of its generation | 3 x 15 |
 //! | Any other replacement | That, and a permit | W / 4 + 16 |
-//! | Helper | A permit for every four, and one second call | 5 x max(W / 4 + 8, 128) |
+//! | Helper | A permit for every four, and one second call | 5 x (W / 4 + 8) |
+//! | Helper of an underestimated task, or in waves | The same | 5 x 128 |
 //!
 //! In a phase with waves, W counts only the parents. Each generation of a parent claims its queue, and then makes one call
 //! for each missing task, and those of its [`RetryBudget`].
@@ -39,12 +40,14 @@ const FREE_GENERATION_INTERVAL: Duration = Duration::from_mins(12);
 pub enum PermitKind {
     Replacement,
     Helpers,
+    /// For helpers whose number W does not bound: they replace tasks that were not planned, or those of waves.
+    ExtraHelpers,
     /// Lets a supervisor act promptly on a verdict. More verdicts than faults explain have a common cause: overload.
     Verdict,
 }
 
 /// For each [`PermitKind`], the permits that one process has drawn or listed.
-pub type UsedPermits = [Mutex<BTreeSet<u32>>; 3];
+pub type UsedPermits = [Mutex<BTreeSet<u32>>; 4];
 
 /// The calls that one parent may still lose in one phase. Without any, it runs its tasks itself.
 #[derive(Default)]
@@ -77,7 +80,8 @@ impl Query {
     fn list_unused_permits(&self, kind: PermitKind) -> Vec<u32> {
         let permit_count = match kind {
             PermitKind::Replacement => self.plan.count_workers() / 4 + 16,
-            PermitKind::Helpers => (self.plan.count_workers() / 4 + 8).max(128),
+            PermitKind::Helpers => self.plan.count_workers() / 4 + 8,
+            PermitKind::ExtraHelpers => 128,
             PermitKind::Verdict => self.plan.count_workers() / 50 + 8,
         };
         let used_indices = self.used_permits[kind as usize].lock();

@@ -105,7 +105,7 @@ impl Worker {
         let is_raced = stop_position.is_none() && forced_plan.is_none();
         let outputs = Box::pin(async {
             let helper_count = match forced_plan {
-                Some(_) => self.acquire_helpers(split.piece_count).await,
+                Some(_) => self.acquire_helpers(split.piece_count, true).await,
                 None => split.helper_count,
             };
             self.compute_pieces(task, &pieces, SplitPlan { helper_count, ..split }, is_raced).await
@@ -135,7 +135,7 @@ impl Worker {
         is_forced.then(|| {
             (
                 Duration::from_millis(1 << draw_number(10)),
-                SplitPlan { piece_count: 2 + draw_number(2), helper_count: 0, seconds: 1.0 },
+                SplitPlan { piece_count: 2 + draw_number(2), helper_count: 0, seconds: 1.0, is_underestimated: true },
             )
         })
     }
@@ -146,7 +146,7 @@ impl Worker {
         self: &Arc<Self>,
         task: TaskId,
         pieces: &[Piece],
-        SplitPlan { helper_count, seconds, .. }: SplitPlan,
+        SplitPlan { helper_count, seconds, is_underestimated, .. }: SplitPlan,
         is_raced: bool,
     ) -> Result<Vec<PieceOutput>, TaskError> {
         let (count, duration) = (pieces.len() as u32, Duration::from_secs_f64(seconds));
@@ -170,8 +170,8 @@ impl Worker {
             let replace_helper = async {
                 if is_raced {
                     select(pin!(has_failed.wait()), pin!(wait_until_overdue(LAST_CALL_FACTOR))).await;
-                    let may_invoke =
-                        !self.query.is_launch_throttled.load(Ordering::Relaxed) && self.acquire_helpers(1).await > 0;
+                    let may_invoke = !self.query.is_launch_throttled.load(Ordering::Relaxed)
+                        && self.acquire_helpers(1, is_underestimated).await > 0;
                     if may_invoke && let Some(output) = invoke_helper().await {
                         return Ok(output);
                     }

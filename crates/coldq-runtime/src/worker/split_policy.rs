@@ -51,6 +51,8 @@ pub struct SplitPlan {
     pub helper_count: u32,
     /// Until the last helper has responded.
     pub seconds: f64,
+    /// True if the reason is the task's work, and not a delay.
+    pub is_underestimated: bool,
 }
 
 /// Everything that the decision depends on, apart from the peers' commits.
@@ -86,6 +88,7 @@ impl Conditions {
             piece_count,
             helper_count: piece_count,
             seconds,
+            is_underestimated: false,
         })
     }
 
@@ -102,7 +105,7 @@ impl Conditions {
         let work_plan = work_plan.filter(|_| work_seconds > MIN_UNDERESTIMATE_FACTOR * self.planned_seconds);
         let is_worthwhile = running_count <= MAX_DIVIDING_COUNT
             && estimate.remaining_seconds > MIN_LAG_FRACTIONS[0] * estimate.running_seconds;
-        let work_plan = work_plan.filter(|_| is_worthwhile);
+        let work_plan = work_plan.filter(|_| is_worthwhile).map(|plan| SplitPlan { is_underestimated: true, ..plan });
         // The caller repeats a late piece, but a slow helper knows that sooner.
         let is_piece = self.sibling_count.is_some();
         if is_piece && !estimate.is_slow || self.is_delay_shared {
@@ -128,7 +131,7 @@ impl Conditions {
         };
         let speedup = if estimate.is_contended && !self.can_resume { CONTENTION_FACTOR.into() } else { 1.0 };
         let lag_plan = self.plan_pieces(allowed_count, estimate.remaining_seconds / speedup / MIN_GAIN_FACTOR);
-        work_plan.into_iter().chain(lag_plan).max_by_key(|plan| plan.piece_count)
+        lag_plan.into_iter().chain(work_plan).max_by_key(|plan| plan.piece_count)
     }
 }
 
@@ -188,7 +191,7 @@ impl Worker {
                 conditions.is_delay_shared |= self.check_are_peers_slow().await;
             }
             let Some(plan) = conditions.plan_split(committed_fraction) else { continue };
-            let max_piece_count = self.acquire_helpers(plan.piece_count).await;
+            let max_piece_count = self.acquire_helpers(plan.piece_count, plan.is_underestimated).await;
             let conditions = Conditions { max_piece_count, ..conditions };
             if let Some(plan) = conditions.plan_split(committed_fraction).filter(|_| max_piece_count > 0) {
                 tracing::debug!(?task, ?conditions, committed_fraction, ?plan, "dividing a task");
@@ -198,8 +201,10 @@ impl Worker {
     }
 
     /// Returns for how many of `count` helpers it got permits.
-    pub async fn acquire_helpers(&self, count: u32) -> u32 {
-        let permits = (0..count.div_ceil(HELPERS_PER_PERMIT)).map(|_| self.query.acquire_permit(PermitKind::Helpers));
+    pub async fn acquire_helpers(&self, count: u32, is_underestimated: bool) -> u32 {
+        let has_waves = self.query.plan.phases.list_phases().any(|phase| phase.has_waves());
+        let kind = if is_underestimated || has_waves { PermitKind::ExtraHelpers } else { PermitKind::Helpers };
+        let permits = (0..count.div_ceil(HELPERS_PER_PERMIT)).map(|_| self.query.acquire_permit(kind));
         count.min(join_all(permits).await.into_iter().map(u32::from).sum::<u32>() * HELPERS_PER_PERMIT)
     }
 
