@@ -3,6 +3,8 @@
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
+use itertools::Itertools;
 use tokio::time::{Instant, sleep};
 
 use super::context::Worker;
@@ -60,8 +62,8 @@ impl Worker {
         flags.collect()
     }
 
-    /// Returns the committed fraction of the peers in the shard of a random one. `task` must have a peer. Only
-    /// the stage's last wave counts.
+    /// Returns the committed fraction of the peers in two shards: that of a random one, and the last, whose tasks start
+    /// latest. `task` must have a peer. Only the stage's last wave counts.
     ///
     /// Most tasks do not lag, and learn that from a GET, which costs a twelfth of a LIST. So if `should_probe`, the result
     /// is `None` unless that peer has committed.
@@ -75,7 +77,17 @@ impl Worker {
         }
         // The last shard may have too few tasks to be a sample.
         let last_full_index = (stage.task_count / stage.shard_size).max(1) * stage.shard_size - 1;
-        let first_index = peer.task_index.min(last_full_index) / stage.shard_size * stage.shard_size;
+        let first_indices = [peer.task_index.min(last_full_index), last_full_index]
+            .map(|task_index| task_index / stage.shard_size * stage.shard_size);
+        let measurements = first_indices.into_iter().dedup().map(|index| self.measure_shard(task, index));
+        let fractions: Vec<f64> = join_all(measurements).await.into_iter().collect::<Option<_>>()?;
+        Some(fractions.iter().sum::<f64>() / fractions.len() as f64)
+    }
+
+    /// Returns the committed fraction of the peers of `task` in the shard that starts at `first_index`.
+    async fn measure_shard(&self, task: TaskId, first_index: u32) -> Option<f64> {
+        let (query, plan) = (&self.query, &self.query.plan);
+        let stage = plan.get_stage(task.stage_index);
         let commits =
             list_commits(query, &[plan.locate_shard(TaskId { task_index: first_index, ..task })]).await.ok()?;
         let indices = first_index..stage.task_count.min(first_index + stage.shard_size);

@@ -191,7 +191,14 @@ impl Worker {
                 conditions.is_delay_shared |= self.check_are_peers_slow().await;
             }
             let Some(plan) = conditions.plan_split(committed_fraction) else { continue };
-            let max_piece_count = self.acquire_helpers(plan.piece_count, plan.is_underestimated).await;
+            // A worker that computes does not poll for this signal, and its helpers would take the slots of queued tasks.
+            let (max_piece_count, ()) = futures::join!(
+                self.acquire_helpers(plan.piece_count, plan.is_underestimated),
+                self.read_throttling_signal(query.plan.get_phase(task.stage_index))
+            );
+            if query.is_launch_throttled.load(Ordering::Relaxed) {
+                continue;
+            }
             let conditions = Conditions { max_piece_count, ..conditions };
             if let Some(plan) = conditions.plan_split(committed_fraction).filter(|_| max_piece_count > 0) {
                 tracing::debug!(?task, ?conditions, committed_fraction, ?plan, "dividing a task");
