@@ -58,7 +58,7 @@ pub struct WorkerProgress {
     /// True if it lately neither computed nor moved data, although it had work.
     pub is_stalled: bool,
     pub is_watchdog: bool,
-    /// `Some(true)` once it has had most of a core, and `Some(false)` if it is slow and has never had much of one.
+    /// `Some(true)` once it has had most of a core, and `Some(false)` if it has had work but never much of one.
     pub is_fast: Option<bool>,
     /// True if it lately was ready to compute, but neither ran nor waited for a core.
     pub is_slow: bool,

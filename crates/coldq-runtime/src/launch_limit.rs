@@ -11,7 +11,7 @@
 //! | Further replacement of a coordinator | The heartbeat of its generation | 3 x 15 |
 //! | Any other replacement | That, and a permit | W / 4 + 16 |
 //! | Helper | A permit for every four, and one second call | 5 x (W / 4 + 8) |
-//! | Helper of an underestimated task, or in waves | The same | 5 x 128 |
+//! | Helper of an underestimated task or a slow worker, or in waves | The same | 5 x 128 |
 //!
 //! In a phase with waves, W counts only the parents. Each generation of a parent claims its queue, and then makes one call
 //! for each missing task, and those of its [`RetryBudget`].
@@ -40,7 +40,7 @@ const FREE_GENERATION_INTERVAL: Duration = Duration::from_mins(12);
 pub enum PermitKind {
     Replacement,
     Helpers,
-    /// For helpers whose number W does not bound: they replace tasks that were not planned, or those of waves.
+    /// For helpers whose need does not follow from W: those of underestimated tasks, of slow workers, and in waves.
     ExtraHelpers,
     /// Lets a supervisor act promptly on a verdict. More verdicts than faults explain have a common cause: overload.
     Verdict,

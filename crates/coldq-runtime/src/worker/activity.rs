@@ -158,10 +158,11 @@ impl ActivityMonitor {
         // A replacement would discard the work of the helpers.
         let is_dividing = worker.is_dividing();
         progress.is_stalled &= !is_dividing;
+        // A replacement has a low share while it looks for its committed tasks.
+        let may_have_slow_link = worker.generation == 0 && !progress.is_contended && congestion_margin.is_zero();
         progress.is_fast = match self.cpu_percent {
             Some(40..) => Some(true),
-            // A worker that waits for the store has a low share too.
-            Some(..20) if progress.is_slow && !is_dividing => Some(false),
+            Some(..20) if !is_dividing && (progress.is_slow || may_have_slow_link) => Some(false),
             _ => None,
         };
         let remaining_time = worker.predicted_end.lock().lock().map(|end| end - sample.time);

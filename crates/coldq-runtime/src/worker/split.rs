@@ -135,7 +135,7 @@ impl Worker {
         is_forced.then(|| {
             (
                 Duration::from_millis(1 << draw_number(10)),
-                SplitPlan { piece_count: 2 + draw_number(2), helper_count: 0, seconds: 1.0, is_underestimated: true },
+                SplitPlan { piece_count: 2 + draw_number(2), helper_count: 0, seconds: 1.0, has_local_cause: true },
             )
         })
     }
@@ -146,7 +146,7 @@ impl Worker {
         self: &Arc<Self>,
         task: TaskId,
         pieces: &[Piece],
-        SplitPlan { helper_count, seconds, is_underestimated, .. }: SplitPlan,
+        SplitPlan { helper_count, seconds, has_local_cause, .. }: SplitPlan,
         is_raced: bool,
     ) -> Result<Vec<PieceOutput>, TaskError> {
         let (count, duration) = (pieces.len() as u32, Duration::from_secs_f64(seconds));
@@ -171,7 +171,7 @@ impl Worker {
                 if is_raced {
                     select(pin!(has_failed.wait()), pin!(wait_until_overdue(LAST_CALL_FACTOR))).await;
                     let may_invoke = !self.query.is_launch_throttled.load(Ordering::Relaxed)
-                        && self.acquire_helpers(1, is_underestimated).await > 0;
+                        && self.acquire_helpers(1, has_local_cause).await > 0;
                     if may_invoke && let Some(output) = invoke_helper().await {
                         return Ok(output);
                     }

@@ -51,8 +51,8 @@ pub struct SplitPlan {
     pub helper_count: u32,
     /// Until the last helper has responded.
     pub seconds: f64,
-    /// True if the reason is the task's work, and not a delay.
-    pub is_underestimated: bool,
+    /// True if the reason is the task's work or a slow worker, and not a wait that overload may cause.
+    pub has_local_cause: bool,
 }
 
 /// Everything that the decision depends on, apart from the peers' commits.
@@ -88,7 +88,7 @@ impl Conditions {
             piece_count,
             helper_count: piece_count,
             seconds,
-            is_underestimated: false,
+            has_local_cause: self.estimate.is_slow,
         })
     }
 
@@ -105,7 +105,7 @@ impl Conditions {
         let work_plan = work_plan.filter(|_| work_seconds > MIN_UNDERESTIMATE_FACTOR * self.planned_seconds);
         let is_worthwhile = running_count <= MAX_DIVIDING_COUNT
             && estimate.remaining_seconds > MIN_LAG_FRACTIONS[0] * estimate.running_seconds;
-        let work_plan = work_plan.filter(|_| is_worthwhile).map(|plan| SplitPlan { is_underestimated: true, ..plan });
+        let work_plan = work_plan.filter(|_| is_worthwhile).map(|plan| SplitPlan { has_local_cause: true, ..plan });
         // The caller repeats a late piece, but a slow helper knows that sooner.
         let is_piece = self.sibling_count.is_some();
         if is_piece && !estimate.is_slow || self.is_delay_shared {
@@ -193,7 +193,7 @@ impl Worker {
             let Some(plan) = conditions.plan_split(committed_fraction) else { continue };
             // A worker that computes does not poll for this signal, and its helpers would take the slots of queued tasks.
             let (max_piece_count, ()) = futures::join!(
-                self.acquire_helpers(plan.piece_count, plan.is_underestimated),
+                self.acquire_helpers(plan.piece_count, plan.has_local_cause),
                 self.read_throttling_signal(query.plan.get_phase(task.stage_index))
             );
             if query.is_launch_throttled.load(Ordering::Relaxed) {
@@ -208,9 +208,9 @@ impl Worker {
     }
 
     /// Returns for how many of `count` helpers it got permits.
-    pub async fn acquire_helpers(&self, count: u32, is_underestimated: bool) -> u32 {
+    pub async fn acquire_helpers(&self, count: u32, has_local_cause: bool) -> u32 {
         let has_waves = self.query.plan.phases.list_phases().any(|phase| phase.has_waves());
-        let kind = if is_underestimated || has_waves { PermitKind::ExtraHelpers } else { PermitKind::Helpers };
+        let kind = if has_local_cause || has_waves { PermitKind::ExtraHelpers } else { PermitKind::Helpers };
         let permits = (0..count.div_ceil(HELPERS_PER_PERMIT)).map(|_| self.query.acquire_permit(kind));
         count.min(join_all(permits).await.into_iter().map(u32::from).sum::<u32>() * HELPERS_PER_PERMIT)
     }
