@@ -11,6 +11,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Stragglers and lost workers](stragglers.md)
 - [Splitting a lagging task](task-splitting.md)
 - [Dividing any task on its own rate](task-division.md)
+- [Shared slowdowns and the cost of helpers](helper-accounting.md)
 - [A simulation that can judge a scheduler](scheduler-simulation.md)
 - [The tail of a large scan](tails.md)
 - [Widths from committed sizes](adaptive-execution.md)

@@ -1,5 +1,7 @@
 # Dividing any task on its own rate
 
+Merged as b42ec91f. Its gains are simulated: on real workers only its answers and the CPU time of its pieces were checked.
+
 **Problem.** On 480 cores, most slow queries waited for a few tasks while the cluster was idle. Only a scan that [lagged its peers](task-splitting.md) was
 divided. So 17 equal tasks of 13 s, a stage's only task, and every task that reads an exchange ran whole.
 
@@ -21,8 +23,9 @@ partitions ranges of their own, and shows when one key dominates. Pieces return 
 
 ## The policy
 
-It reads no heartbeat. Work is CPU time or bytes, never waiting. `split_policy.rs` lists the three reasons. A slow worker recognizes itself: its compute
+Work is CPU time or bytes, never waiting. `split_policy.rs` lists the three reasons. A slow worker recognizes itself: its compute
 thread is not parked, yet it neither runs nor waits for a core. It therefore need not wait for the median peer.
+[Shared slowdowns and the cost of helpers](helper-accounting.md) has the later changes.
 
 ## Figures
 
@@ -48,7 +51,7 @@ An earlier version of this change, alone and without leases, gave 5.83 / 6.62, 2
 - **Permits were drawn after the decision.** `b-long-tasks` started 49 helpers and gained nothing: a race with one missing piece cannot be won. Permits now come first and
   set the piece count, and a narrow query has 512 helpers.
 - **Dividing every long task** failed over 20 simulation tests, mostly of costs. Helpers write no heartbeat, so cost limits were passed up to four times, and reported costs were 0.6 to 1.6 of the meter.
-  Work is now a reason only above 1.5 times the planned duration, and under a cost limit of at least $0.10. That avoids the cases, but helpers are still not counted well.
+  Work is now a reason only above 1.5 times the planned duration, and under a cost limit of at least $0.10. That avoided the cases. The threshold of $0.10 has since been replaced.
 - **The rate ran until the latest sample.** With steps of 0.4 s it predicted far too much work. It now ends at the latest step.
 - **The time without progress** stands in for operators that report nothing. On a slow worker it counts from the peers' first commits. That did not help 256 workers that were all 50 times slower: they made 752 invocations before, and 787 after, of which 222 were helpers and 309 replacements.
 - **A worker with helpers never reported a stall.** If the helpers were cut off too, the query timed out. That exemption now expires.
@@ -57,9 +60,13 @@ An earlier version of this change, alone and without leases, gave 5.83 / 6.62, 2
 
 `COLDQ_POLICY='{"forces_division": true}'` divides every divisible task at a random time, and some pieces again. A quarter of the random queries and 600 fault schedules use it.
 The schedules now also check the result's order. The planner's tests run nested pieces of every kind.
+With it, the 134 tests of band aggregates, open bands, long frames and running windows passed on real workers, and so did 150 random queries (700000 to 700149; few of them reach cells).
+A stage whose program depends on its task index has task parameters. It is therefore not elastic, and is divided only if the planner gave it subcells.
 
 ## Left
 
-- Not divisible: a stage that is not elastic and scans nothing, aligned inputs, cells of aggregates, of summarized windows and of pruned scans, and one key of an aggregate or window. A cell has eight subcells.
-- No operator reports to `WorkCounter` yet, so a blocking operator is divided only after about 1.5 s without progress.
+- Not divisible: a stage that is not elastic and scans nothing, aligned inputs, cells of aggregates, of summarized windows, of bands that leave their cell and of pruned scans, and one key of an aggregate or window. A cell has eight subcells.
+- Sorts and windows report the rows that they have emitted. That gain was not measured. The output of aggregates and spilled joins reports nothing, and is divided after about 1.5 s without progress.
+- Work is a reason only among at most 128 running tasks. No run on real machines shows whether more would gain, and the first policy collapsed there.
 - A commit's upload is not overlapped, divided or shown in timelines, and readers fetch the same padding.
+- Parents still replace slow workers, and consumers still repeat late short tasks. See the note above for the attempt to narrow the first.
