@@ -19,6 +19,7 @@ The flag replaced the predicted end, which nothing read any more. A heartbeat's 
 
 **Replacing only flagged workers failed.** A worker on a slow link computes too little to raise the flag. With `measure-scenarios`, seeds 0 to 7, the median of `g-start` rose from 2.29 to 2.91 s, and that of
 `f-short-tasks` from 3.24 to 3.64 s. The low CPU share therefore still counts for generation 0. A replacement needs the flag: it was itself replaced while it looked for its committed tasks.
+The two medians are now 2.33 and 3.37 s, and that of `b-long-tasks` is 5.17 s, against 6.46 s without any change of this note.
 
 ## Slow helpers
 
@@ -32,15 +33,16 @@ Two tests of slow backups passed or failed with any change of the random draws. 
 
 ## Counting helpers
 
-Helpers were counted only by their caller. The cost limit thus missed the helpers of helpers, duplicates, and helpers whose response was lost. It also charged calls that were only pending.
+Helpers were counted only by their caller. The cost limit thus missed the helpers of helpers, duplicates, and helpers whose response was lost.
 To measure that, I let one-task queries divide in the two tests of `costs.rs` that run every fault.
 
-| Design | Reported costs off by over 15%, of about 430 runs | Cost over the limit if all responses are lost |
+| Design | Reported costs off by over 15%, of 164 runs | Cost over the limit if all responses are lost |
 |---|---|---|
 | The caller counts its helpers, and a helper that has helpers writes a heartbeat | 62, from 0.58 to 1.83 | 4.9 times |
 | **The caller counts the first 1.25 s, and the helper's own heartbeat the rest.** A commit's sample overrides an older heartbeat | 7, from 0.58 to 1.30 | 1.6 times |
 
 A heartbeat from the start would also show short duplicates, but its two PUTs cost as much as 0.3 s of a helper. Without it seven runs fail, so **one-task queries are still not divided.**
+A pending call is still charged, for 1.25 s, so `cost_limit_does_not_count_pending_helpers` remains a known issue.
 
 The threshold of $0.10 is gone. The helpers of underestimated tasks may spend 2.5% of the limit a second, and the census is scheduled for that rate.
 At 5%, `cost_limit_counts_nested_helpers_and_those_whose_response_is_lost` spent 1.22 times its limit.
