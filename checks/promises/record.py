@@ -7,7 +7,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
-RECORD_FORMAT_VERSION = 7
+RECORD_FORMAT_VERSION = 8
 CANCELLED_EXIT_CODE = 130
 KILLED_EXIT_CODE = -9
 
@@ -117,6 +117,20 @@ class TableWrite:
 
 
 @dataclass
+class Change:
+    """A transaction, or a `DELETE` outside of one."""
+
+    token: int
+    is_transaction: bool
+    command: Command
+    is_kill_planned: bool
+
+    def has_failed(self) -> bool:
+        """Whether the client reported that nothing was stored."""
+        return self.command.exit_code > 0 and " is unknown" not in self.command.stderr
+
+
+@dataclass
 class LakeCommit:
     """One snapshot of a Delta Lake or Iceberg table, and the `table add` or `table refresh` that followed."""
 
@@ -190,6 +204,9 @@ class Record:
     table_writes: list[TableWrite] = field(default_factory=list)
     batch_reads: list[Command] = field(default_factory=list)
     """Queries for the checksums of the inserted batches, during the writes."""
+    changes: list[Change] = field(default_factory=list)
+    change_reads: list[Command] = field(default_factory=list)
+    """Queries on the tables of `changes`, one after another. The last follows the restart."""
     lake_histories: list[LakeHistory] = field(default_factory=list)
     sorted_table_history: LakeHistory = field(default_factory=lambda: LakeHistory("sorted"))
     """It has a commit for each command that may change the table, and no reads by URL."""

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from checks.promises import archive, fragmented_table, lake_tables, table_writes, tables
+from checks.promises import archive, fragmented_table, lake_tables, table_writes, tables, transactions
 from checks.promises.client import read_history
 from checks.promises.cost_probe import run_cost_probe
 from checks.promises.node_faults import NodeController, control_nodes
@@ -76,6 +76,7 @@ def record_run(options: RunOptions, directory: Path) -> Record:
     ):
         users = Users(cloud, directory, record)
         users.load_initial_files()
+        transactions.create_catalog(cloud)
         for index in range(options.stop_probe_count):
             worker_count = min(random.randrange(2, 16), options.max_worker_count)
             method = STOP_METHODS[index % len(STOP_METHODS)]
@@ -85,7 +86,8 @@ def record_run(options: RunOptions, directory: Path) -> Record:
             worker_count = min(COST_PROBE_WORKER_COUNT, options.max_worker_count)
             record.cost_probes.append(run_cost_probe(controller, worker_count, is_store_stalled))
         run_load(users, controller, options, random)
-        for name in (table_writes.CATALOG_NAME, lake_tables.get_catalog_name(record.sorted_table_history.format_name)):
+        sorted_catalog_name = lake_tables.get_catalog_name(record.sorted_table_history.format_name)
+        for name in (table_writes.CATALOG_NAME, transactions.CATALOG_NAME, sorted_catalog_name):
             table_writes.wait_for_unconfirmed_writes(cloud.with_catalog(name))
         record_leftovers(cloud, record)
 
@@ -95,6 +97,7 @@ def record_run(options: RunOptions, directory: Path) -> Record:
         record_stored_state(Users(cloud, directory, record))
         for history, is_by_url in record.list_read_histories():
             lake_tables.read_table(cloud, history, is_by_url, options.timeout_seconds)
+        transactions.read_tables(cloud, record, options.timeout_seconds)
     return record
 
 
@@ -104,7 +107,7 @@ def run_load(users: Users, controller: NodeController, options: RunOptions, rand
     def retrieve_result(query: Query) -> None:
         query.retrieval = users.retrieve_result(query, "result")
 
-    with ThreadPoolExecutor(16) as background:
+    with ThreadPoolExecutor(32) as background:
         futures = [
             background.submit(users.run_writer, table_name, writer_index, WRITE_INTERVAL_SECONDS, stop)
             for table_name in tables.INITIAL_ROW_COUNTS
@@ -121,11 +124,12 @@ def run_load(users: Users, controller: NodeController, options: RunOptions, rand
                 stop,
             )
         )
-        futures.append(background.submit(table_writes.run_reader, users.cloud, record, options.timeout_seconds, stop))
-        futures += [
-            background.submit(table_writes.run_writer, users.cloud, record, index, options.timeout_seconds, stop)
-            for index in range(table_writes.WRITER_COUNT)
-        ]
+        for module in (table_writes, transactions):
+            futures.append(background.submit(module.run_reader, users.cloud, record, options.timeout_seconds, stop))
+            futures += [
+                background.submit(module.run_writer, users.cloud, record, index, options.timeout_seconds, stop)
+                for index in range(module.WRITER_COUNT)
+            ]
         cloud, lake_directory = users.cloud, users.directory / "lake"
         futures += [
             background.submit(lake_tables.run_writer, cloud, history, lake_directory, users.upload_file, stop)
@@ -159,7 +163,7 @@ def record_leftovers(cloud: Cloud, record: Record) -> None:
     # `gc` covers one COLDQ_URL, and all catalogs share the scratch buckets.
     with ThreadPoolExecutor(RETRIEVAL_THREAD_COUNT) as executor:
         catalog_names = {query.catalog_name for query in record.queries if query.catalog_name is not None}
-        catalog_names.add(table_writes.CATALOG_NAME)
+        catalog_names |= {table_writes.CATALOG_NAME, transactions.CATALOG_NAME}
         catalog_names |= {lake_tables.get_catalog_name(item.format_name) for item, _ in record.list_read_histories()}
         list(executor.map(lambda name: cloud.with_catalog(name).run_command("gc"), catalog_names))
     record.scratch_keys = cloud.list_scratch_keys()

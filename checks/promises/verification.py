@@ -9,7 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import parquet
 
-from checks.promises import archive, fragmented_table, lake_tables, table_writes, tables
+from checks.promises import archive, fragmented_table, lake_tables, table_writes, tables, transactions
 from checks.promises.record import CANCELLED_EXIT_CODE, KILLED_EXIT_CODE, Command, Query, Record, Scenario, WriteKind
 from harness.comparison import assert_tables_equal
 from harness.reference import Reference, find_ordered_columns
@@ -100,6 +100,7 @@ class Verifier:
             Violation("table-write", text)
             for text in table_writes.check_writes(self.record, self.directory, self.connection)
         ]
+        violations += [Violation("transaction", text) for text in transactions.check_changes(self.record)]
         violations += [Violation("lake-table", text) for text in lake_tables.check_reads(self.record)]
         violations += [Violation("error", text) for text in self.check_other_errors()]
         violations += [Violation("deadline", text) for text in self.check_write_deadlines()]
@@ -316,7 +317,7 @@ class Verifier:
 def list_other_failures(record: Record) -> list[Command]:
     """Returns the failed writes, reads of written tables and garbage collections, without the planned kills."""
     commands = [write.commit for write in record.writes] + record.fragmented_table_adds
-    commands += record.batch_reads + record.garbage_collections
+    commands += record.batch_reads + record.change_reads + record.garbage_collections
     for history in [*record.lake_histories, record.sorted_table_history]:
         for commit in history.commits:
             if commit.refresh and not (commit.is_kill_planned and commit.refresh.exit_code == KILLED_EXIT_CODE):

@@ -1,6 +1,7 @@
 """A short run of `checks.promises`, and altered copies of its record that the verification must reject."""
 
 import copy
+import re
 import signal
 from dataclasses import replace
 
@@ -185,6 +186,32 @@ def block_sorted_table(record, _):
     record.sorted_table_history.commits[-1].refresh.exit_code = 1
 
 
+def replace_read_lines(record, pattern, replacement):
+    read = record.change_reads[-1]
+    read.stdout = re.sub(pattern, replacement, read.stdout, flags=re.MULTILINE)
+
+
+def repeat_log_position(record, _):
+    replace_read_lines(record, r"^log,\d+,1\n", r"\g<0>\g<0>")
+
+
+def lose_statement_of_transaction(record, _):
+    replace_read_lines(record, r"^inserted,.*\n", "")
+
+
+def restore_deleted_rows(record, _):
+    replace_read_lines(record, r"^deleted,.*\n", "")
+
+
+def read_stale_view(record, _):
+    replace_read_lines(record, r"^view,0,0", "view,0,1")
+
+
+def store_failed_transaction(record, _):
+    change = next(change for change in record.changes if change.is_transaction and change.command.exit_code == 0)
+    change.command.exit_code, change.command.stderr = 1, "error: conflict"
+
+
 def stop_below_cost_limit(record, _):
     probe = record.cost_probes[0]
     probe.metered_dollars = 0.79 * probe.max_dollars
@@ -229,6 +256,11 @@ ALTERATIONS = {
     read_iceberg_snapshot_before_its_refresh: "lake-table",
     ignore_restore: "lake-table",
     block_sorted_table: "lake-table",
+    repeat_log_position: "transaction",
+    lose_statement_of_transaction: "transaction",
+    restore_deleted_rows: "transaction",
+    read_stale_view: "transaction",
+    store_failed_transaction: "transaction",
     exceed_cost_limit: "cost-limit",
     stop_below_cost_limit: "cost-limit",
     exceed_invocation_bound: "cost-limit",
