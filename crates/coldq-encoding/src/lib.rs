@@ -21,7 +21,7 @@ pub use error::ExchangeError;
 pub use frame::{SliceDecoder, decode_slice};
 pub use leaves::{list_leaf_types, replace_leaf_arrays, replace_leaf_types, replace_parquet_leaves};
 pub use result_file::{ResultFile, ResultFileJoiner, ResultFileReader, ResultFileWriter, ResultParquetWriter};
-pub use result_types::{convert_batch, get_portable_schema, get_storage_schema, get_table_schema};
+pub use result_types::{convert_array, convert_batch, get_portable_schema, get_storage_schema, get_table_schema};
 pub use slice_buffer::{EncodedSlice, SliceBuffer};
 pub use substituted_types::{
     SubstitutedType, SubstitutedTypes, UUID_TEXT_FIELD_ID, attach_substituted_types, encode_parameter, format_uuid,

@@ -117,7 +117,8 @@ fn get_child_types(data_type: &DataType) -> Vec<&DataType> {
     }
 }
 
-fn convert_array(array: &ArrayRef, target_type: &DataType) -> Result<ArrayRef, ArrowError> {
+/// Is [`convert_batch`] for one column.
+pub fn convert_array(array: &ArrayRef, target_type: &DataType) -> Result<ArrayRef, ArrowError> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     match (array.data_type(), target_type) {
         (source_type, _) if source_type == target_type => Ok(array.clone()),

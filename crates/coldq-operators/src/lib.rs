@@ -75,6 +75,8 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
 fn get_slice_memory_size(batch: &RecordBatch) -> Result<usize> {
     let get_column_size = |column: &ArrayRef| {
         Ok(match column.data_type() {
+            // Summing the lengths would read every view.
+            DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),
             DataType::Utf8View => 16 * column.len() + column.as_string_view().total_buffer_bytes_used(),
             DataType::BinaryView => 16 * column.len() + column.as_binary_view().total_buffer_bytes_used(),
             DataType::Dictionary(..) => column.as_any_dictionary().keys().to_data().get_slice_memory_size()?,

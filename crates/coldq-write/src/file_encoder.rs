@@ -12,7 +12,6 @@ use datafusion::common::exec_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
-use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::metadata::{KeyValue, SortingColumn};
@@ -22,6 +21,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::FileSink;
 use crate::file_schema::FileSchema;
+use crate::parquet_writer::ParquetWriter;
 
 /// Leaves room for the footer and the page index in a file of 64 MiB.
 const MAX_FILE_DATA_BYTES: usize = 63 << 20;
@@ -43,7 +43,7 @@ pub(crate) struct FileEncoder {
     stored_indices: Vec<usize>,
     schema: FileSchema,
     properties: WriterProperties,
-    open_file: Option<(ArrowWriter<Vec<u8>>, String)>,
+    open_file: Option<(ParquetWriter, String)>,
     file_count: usize,
 }
 
@@ -91,6 +91,8 @@ fn count_slice_bytes(array: &dyn Array) -> Result<usize> {
     match array.data_type() {
         DataType::List(_) => count_elements(array.as_list::<i32>().offsets(), array.as_list::<i32>().values()),
         DataType::Map(..) => count_elements(array.as_map().offsets(), array.as_map().entries()),
+        // Only short strings remain views.
+        DataType::Utf8View => Ok(array.len() * size_of::<u128>()),
         DataType::Struct(_) => array.as_struct().columns().iter().map(|field| count_slice_bytes(field)).sum(),
         _ => Ok(array.to_data().get_slice_memory_size()?),
     }
@@ -104,11 +106,11 @@ impl FileEncoder {
         Ok(Self { partition_indices, stored_indices, schema, properties, open_file: None, file_count: 0 })
     }
 
-    fn create_writer(&self) -> Result<ArrowWriter<Vec<u8>>> {
+    fn create_writer(&self) -> Result<ParquetWriter> {
         let options = ArrowWriterOptions::new()
             .with_properties(self.properties.clone())
             .with_parquet_schema(self.schema.parquet_schema.clone());
-        Ok(ArrowWriter::try_new_with_options(Vec::new(), Arc::clone(&self.schema.arrow_schema), options)?)
+        Ok(ParquetWriter::new(Arc::clone(&self.schema.arrow_schema), options)?)
     }
 
     /// Returns `name=value/` for each partition column of the first row.
@@ -135,22 +137,23 @@ impl FileEncoder {
             if self.open_file.as_ref().is_some_and(|(_, open_path)| *open_path != partition_path) {
                 files.extend(self.finish_file()?);
             }
-            let rows = self.schema.convert_rows(&rows.project(&self.stored_indices)?)?;
+            let rows = self.schema.convert_columns(&rows.project(&self.stored_indices)?)?;
             self.write_rows(&rows, &partition_path, &mut files)?;
         }
         Ok(files)
     }
 
     /// Appends the files that become full to `files`.
-    fn write_rows(&mut self, rows: &RecordBatch, partition_path: &str, files: &mut Vec<EncodedFile>) -> Result<()> {
-        let byte_count = rows.columns().iter().map(|column| count_slice_bytes(column)).sum::<Result<usize>>()?;
-        let file_bytes =
-            self.open_file.as_ref().map_or(0, |(writer, _)| writer.bytes_written() + writer.in_progress_size());
+    fn write_rows(&mut self, columns: &[ArrayRef], partition_path: &str, files: &mut Vec<EncodedFile>) -> Result<()> {
+        let byte_count = columns.iter().map(|column| count_slice_bytes(column)).sum::<Result<usize>>()?;
+        let file_bytes = self.open_file.as_ref().map_or(0, |(writer, _)| writer.estimate_bytes());
         if file_bytes + byte_count > MAX_FILE_DATA_BYTES {
-            if byte_count > MIN_SPLIT_BYTES && rows.num_rows() > 1 {
-                let middle = rows.num_rows() / 2;
-                self.write_rows(&rows.slice(0, middle), partition_path, files)?;
-                return self.write_rows(&rows.slice(middle, rows.num_rows() - middle), partition_path, files);
+            let (row_count, middle) = (columns[0].len(), columns[0].len() / 2);
+            if byte_count > MIN_SPLIT_BYTES && row_count > 1 {
+                let slice_rows =
+                    |offset, length| columns.iter().map(|column| column.slice(offset, length)).collect_vec();
+                self.write_rows(&slice_rows(0, middle), partition_path, files)?;
+                return self.write_rows(&slice_rows(middle, row_count - middle), partition_path, files);
             }
             files.extend(self.finish_file()?);
         }
@@ -158,7 +161,7 @@ impl FileEncoder {
             Some((writer, _)) => writer,
             None => self.create_writer()?,
         };
-        writer.write(rows)?;
+        writer.write_rows(columns)?;
         self.open_file = Some((writer, partition_path.to_owned()));
         Ok(())
     }
@@ -169,12 +172,12 @@ impl FileEncoder {
         if self.file_count > MAX_TASK_FILE_COUNT {
             return exec_err!("a task would write more than {MAX_TASK_FILE_COUNT} files; partition by fewer values");
         }
-        Ok(Some(EncodedFile { bytes: writer.into_inner()?.into(), partition_path }))
+        Ok(Some(EncodedFile { bytes: writer.finish_file()?, partition_path }))
     }
 
     /// Returns a file that holds only the schema.
     pub fn encode_empty_file(&self) -> Result<EncodedFile> {
-        Ok(EncodedFile { bytes: self.create_writer()?.into_inner()?.into(), partition_path: String::new() })
+        Ok(EncodedFile { bytes: self.create_writer()?.finish_file()?, partition_path: String::new() })
     }
 }
 

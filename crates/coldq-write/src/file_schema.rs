@@ -7,16 +7,18 @@ use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use coldq_encoding::{
-    SubstitutedType, UUID_TEXT_FIELD_ID, convert_batch, get_storage_schema, list_leaf_substitutions, parse_uuid,
+    SubstitutedType, UUID_TEXT_FIELD_ID, convert_array, get_storage_schema, list_leaf_substitutions, parse_uuid,
     replace_leaf_arrays, replace_leaf_types, replace_parquet_leaves,
 };
 use datafusion::common::exec_datafusion_err;
 use datafusion::error::Result;
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::basic::LogicalType;
 use parquet::errors::ParquetError;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+
+use crate::parquet_writer::has_only_short_strings;
 
 const UUID_BYTES: i32 = 16;
 
@@ -98,20 +100,36 @@ impl FileSchema {
         Ok(Self { storage_schema, substitutions, arrow_schema, parquet_schema: SchemaDescriptor::new(root) })
     }
 
+    /// Returns `column`, which has the index `column_index`, with its type in `arrow_schema`.
+    fn convert_column(&self, column: &ArrayRef, column_index: usize) -> Result<ArrayRef> {
+        let field = self.storage_schema.field(column_index);
+        let column = convert_array(column, field.data_type())?;
+        let mut is_uuid = self.substitutions[column_index].iter().map(|leaf| *leaf == Some(SubstitutedType::Uuid));
+        match is_uuid.clone().contains(&true) {
+            true => replace_leaf_arrays(&column, &mut |leaf| match is_uuid.next() {
+                Some(true) => parse_uuids(leaf, field.name()),
+                _ => Ok(Arc::clone(leaf)),
+            }),
+            false => Ok(column),
+        }
+    }
+
     /// Returns `rows` in `arrow_schema`.
     pub fn convert_rows(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        let rows = convert_batch(rows, &self.storage_schema)?;
-        let mut columns = Vec::new();
-        for (column, field, leaves) in izip!(rows.columns(), self.storage_schema.fields(), &self.substitutions) {
-            let mut is_uuid = leaves.iter().map(|leaf| *leaf == Some(SubstitutedType::Uuid));
-            columns.push(match is_uuid.clone().contains(&true) {
-                true => replace_leaf_arrays(column, &mut |leaf| match is_uuid.next() {
-                    Some(true) => parse_uuids(leaf, field.name()),
-                    _ => Ok(Arc::clone(leaf)),
-                })?,
-                false => Arc::clone(column),
-            });
-        }
-        Ok(RecordBatch::try_new(Arc::clone(&self.arrow_schema), columns)?)
+        let columns = rows.columns().iter().enumerate().map(|(index, column)| self.convert_column(column, index));
+        Ok(RecordBatch::try_new(Arc::clone(&self.arrow_schema), columns.try_collect()?)?)
+    }
+
+    /// Is [`Self::convert_rows`], except that columns of short strings remain views.
+    pub fn convert_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let convert_column = |(column_index, column): (usize, &ArrayRef)| {
+            let is_text = *self.arrow_schema.field(column_index).data_type() == DataType::Utf8;
+            if is_text && has_only_short_strings(column) {
+                Ok(Arc::clone(column))
+            } else {
+                self.convert_column(column, column_index)
+            }
+        };
+        rows.columns().iter().enumerate().map(convert_column).collect()
     }
 }

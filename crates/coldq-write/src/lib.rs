@@ -8,6 +8,7 @@ mod file_encoder;
 mod file_schema;
 mod local_file;
 mod operator;
+mod parquet_writer;
 mod publication;
 
 pub use local_file::LocalFileWriter;
