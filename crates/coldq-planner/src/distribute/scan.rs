@@ -39,9 +39,14 @@ pub(crate) fn estimate_scan_seconds(scan: &TableScanExec) -> f64 {
         + scan.get_row_count() as f64 * column_count * DECODE_SECONDS_PER_VALUE
 }
 
+/// Returns a low estimate of the fraction of the rows that the join filters of `scan` pass.
+pub(crate) fn estimate_filter_selectivity(scan: &TableScanExec) -> f64 {
+    scan.list_join_filters().iter().map(|filter| filter.low_selectivity).product()
+}
+
 /// A scan that may skip most of its splits gets no waves for them, whose tasks would have nothing to read.
 fn estimate_min_scanned_bytes(scan: &TableScanExec) -> u64 {
-    let selectivity: f64 = scan.list_join_filters().iter().map(|filter| filter.low_selectivity).product();
+    let selectivity = estimate_filter_selectivity(scan);
     if scan.may_stop_early() { 0 } else { (scan.get_byte_count() as f64 * selectivity) as u64 }
 }
 

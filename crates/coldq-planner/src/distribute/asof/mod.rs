@@ -25,6 +25,7 @@ use crate::distribute::cells::{
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::scan::estimate_filter_selectivity;
 use crate::distribute::{Distributor, RequiredProperties};
 use crate::physical::asof::get_right_scan;
 use crate::row_pipeline::ScanSource;
@@ -200,8 +201,13 @@ impl Distributor {
             let extents: Vec<_> = left_scan.iter().chain([&scan]).map(|scan| &scan.extents).collect();
             let seconds = join.estimate_compute_seconds() + join.estimate_index_seconds(&scan);
             let task_count = self.choose_asof_task_count(&join, &sources, seconds);
+            let full_count = join.count_cells_for_memory(&scan, task_count);
+            // Most cells of a scan that a join prunes are empty, so those do not call for further waves.
+            let selectivity = estimate_filter_selectivity(&scan.source.table.scan);
+            let one_wave_count =
+                full_count.min(f64::from(self.cost_model.get_wave_width()) * self.cost_model.task_size_factor);
             let cell_count =
-                self.cost_model.count_bounded_tasks(join.count_cells_for_memory(&scan, task_count)).max(task_count);
+                self.cost_model.count_bounded_tasks(one_wave_count.max(full_count * selectivity)).max(task_count);
             let (tree, subtrees) = build_subdivided_cells(&extents, scan.limit_cell_count(cell_count))?;
             // Sampled cells support one probe only.
             if specification.probes.len() > 1 || scan.is_cheaper_in_place(&tree, NO_SHIFT, SAMPLING_STAGE_COUNT)? {
