@@ -65,6 +65,11 @@ impl RetryBudget {
         self.failure_count += 1;
     }
 
+    /// Returns false once so many calls were lost that slow ones are probably the rule.
+    pub fn may_repeat_slow_call(&self) -> bool {
+        self.failure_count < self.commit_count / 8 + FREE_FAILURE_COUNT / 5
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.failure_count >= self.commit_count / 4 + FREE_FAILURE_COUNT
     }

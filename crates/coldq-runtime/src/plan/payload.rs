@@ -57,6 +57,8 @@ pub struct TaskCall {
     pub queue_duration: Duration,
     /// True if the account's concurrency limit has refused a call of the parent, or of its phase.
     pub is_account_full: bool,
+    /// An invocation that the platform runs slowly returns its task to the parent if it would need longer than this.
+    pub max_slow_duration: Option<Duration>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -160,6 +160,7 @@ impl Worker {
             let estimate = history.add_sample(self.sample_rate(attempt, seconds));
             *predicted_end.lock() =
                 estimate.has_rate.then(|| Instant::now() + Duration::from_secs_f64(estimate.remaining_seconds));
+            self.abandon_slow_task(task, &estimate).await;
             // Helpers would be throttled or wait for producers too.
             let previous_count = std::mem::replace(&mut throttled_count, self.measure_usage().throttled_request_count);
             if throttled_count > previous_count

@@ -44,6 +44,7 @@ impl Scenario {
             return;
         }
         self.cluster.machine_count = self.cluster.machine_count.div_ceil(divisor as usize);
+        self.cluster.failure_interval = self.cluster.failure_interval.map(|interval| interval * divisor);
         for stage in self.query.stages.iter_mut().filter(|stage| stage.task_count > MAX_UNSHRUNK_TASK_COUNT) {
             stage.task_count = stage.task_count.div_ceil(divisor);
             let StageModel { scanned_bytes, cpu_seconds, output_row_count, output_bytes, .. } = stage;

@@ -26,6 +26,7 @@ pub use self::task_call::TaskCalls;
 use self::window::InvocationWindow;
 use super::attempt::TaskMode;
 use super::context::Worker;
+use crate::failure_detector::START_TIMEOUT;
 use crate::launch_limit::RetryBudget;
 use crate::plan::{Phase, Reply, TaskCall, TaskId};
 
@@ -53,6 +54,8 @@ enum AttemptEnd<'a> {
     Committed,
     /// Another worker has the task.
     Deferred,
+    /// An earlier generation of the parent may have a call open for the task.
+    Postponed,
     Returned(Response, Duration),
     /// The lease has expired, and the call is still open.
     Silent(BoxFuture<'a, Response>),
@@ -81,6 +84,10 @@ struct Dispatcher<'a> {
     new_tasks: Peekable<Box<dyn Iterator<Item = (TaskId, u32)> + Send>>,
     /// These precede `new_tasks`, in the order of their stages.
     requeued_tasks: VecDeque<QueuedTask>,
+    /// These follow the new tasks of their stage, by when most are committed.
+    postponed_tasks: Vec<QueuedTask>,
+    /// How many further missing tasks an earlier generation may have started.
+    inherited_call_count: u32,
     /// The tasks that have left `new_tasks`, and are not known to be committed.
     unfinished_tasks: BTreeSet<TaskId>,
     events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
@@ -113,6 +120,8 @@ impl Worker {
             phase,
             new_tasks: tasks.peekable(),
             requeued_tasks: VecDeque::new(),
+            postponed_tasks: Vec::new(),
+            inherited_call_count: if self.generation > 0 { phase.count_running_tasks(slot) } else { 0 },
             unfinished_tasks: BTreeSet::new(),
             events: FuturesUnordered::new(),
             next_stage: None,
@@ -184,6 +193,11 @@ impl Worker {
 impl<'a> Dispatcher<'a> {
     /// Returns the next task that may start.
     fn peek_task(&mut self) -> Option<QueuedTask> {
+        let next_stage_index = self.new_tasks.peek().map(|(task, _)| task.stage_index);
+        if self.postponed_tasks.iter().any(|queued| Some(queued.task.stage_index) != next_stage_index) {
+            self.inherited_call_count = 0;
+            std::mem::take(&mut self.postponed_tasks).into_iter().for_each(|queued| self.requeue_task(queued));
+        }
         self.requeued_tasks.retain(|queued| self.unfinished_tasks.contains(&queued.task));
         if self.requeued_tasks.is_empty() {
             let (worker, &(task, successor_count)) = (self.worker, self.new_tasks.peek()?);
@@ -229,6 +243,8 @@ impl<'a> Dispatcher<'a> {
         let queue_duration = self.task_duration * queued.successor_count / (self.window.get_size() + 1);
         let lease_interval = ((queue_duration + self.task_duration) / 3).clamp(MIN_LEASE_INTERVAL, MAX_LEASE_INTERVAL);
         let queue_duration = queue_duration.saturating_sub(self.task_duration);
+        let max_slow_duration = self.retry_budget.may_repeat_slow_call().then(|| self.task_duration * 2 + START_TIMEOUT);
+        let may_postpone = self.inherited_call_count > 0 && queued.successor_count > self.window.get_size();
         let planned_index = phase.find_planned_worker(task);
         let is_own_planned_task = planned_index == Some(worker.index);
         let other_index =
@@ -238,6 +254,8 @@ impl<'a> Dispatcher<'a> {
                 || (is_queue_shared || other_index.is_some()) && worker.probe_committer(task).await
             {
                 return AttemptEnd::Committed;
+            } else if may_postpone {
+                return AttemptEnd::Postponed;
             } else if is_own_planned_task && has_planned_tasks {
                 return AttemptEnd::Deferred;
             } else if let Some(worker_index) = other_index
@@ -251,7 +269,7 @@ impl<'a> Dispatcher<'a> {
             }
             let (call_id, called_at) = (worker.query.platform.draw_random_bits(), Instant::now());
             let is_account_full = refusal_count > 0 || worker.query.is_launch_throttled.load(Ordering::Relaxed);
-            let call = TaskCall { task, call_id, lease_interval, queue_duration, is_account_full };
+            let call = TaskCall { task, call_id, lease_interval, queue_duration, is_account_full, max_slow_duration };
             match select(worker.call_task(call, refusal_count).boxed(), worker.wait_for_silence(call).boxed()).await {
                 Either::Left((response, _)) => AttemptEnd::Returned(response, called_at.elapsed()),
                 Either::Right(((), response)) => AttemptEnd::Silent(response),
@@ -286,6 +304,11 @@ impl<'a> Dispatcher<'a> {
         let resolve = move |is_committed| Event::Resolved { queued, is_committed };
         match end {
             AttemptEnd::Committed => self.finish_task(task),
+            AttemptEnd::Postponed if self.inherited_call_count == 0 => self.requeue_task(queued),
+            AttemptEnd::Postponed => {
+                self.inherited_call_count -= 1;
+                self.postponed_tasks.push(QueuedTask { successor_count: 0, ..queued });
+            }
             AttemptEnd::Deferred => self.events.push(worker.poll_deferred_task(task).map(resolve).boxed()),
             AttemptEnd::Returned(Ok(reply), duration) if reply.is_task_committed => {
                 self.task_duration = (self.task_duration * 3 + duration) / 4;

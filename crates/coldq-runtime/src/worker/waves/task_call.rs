@@ -14,17 +14,18 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin};
-use crate::plan::{Reply, Role, TaskCall};
+use crate::plan::{Reply, Role, TaskCall, TaskId};
 use crate::worker::attempt::TaskMode;
 use crate::worker::context::{Worker, WorkerEnd};
+use crate::worker::forecast::Estimate;
 
 /// A refusal returns before this, and the median invocation starts after it.
 const START_DELAY: Duration = Duration::from_millis(290);
 /// For the renewal's PUT.
 const LEASE_MARGIN: Duration = Duration::from_millis(700);
-/// An invocation is contended if it has waited this many times as long for a core as it has used one. The core is then
-/// busy for 85% of the time even if requests arrive at random.
-const MAX_RUN_QUEUE_RATIO: f64 = 6.0;
+/// An invocation is contended if it has waited this many times as long for a core as it has used one. With 6, a scan on
+/// machines whose network uses most of their only core cost 28% less, and took 5% longer.
+const MAX_RUN_QUEUE_RATIO: f64 = 16.0;
 
 /// The calls of one parent.
 #[derive(Default)]
@@ -76,6 +77,19 @@ impl Worker {
     pub fn is_task_queued_behind(&self, is_slow: bool) -> bool {
         self.task_calls.queue_end_time.lock().is_some_and(|end_time| Instant::now() < end_time)
             || matches!(self.role, Role::Task(call) if call.is_account_full && !is_slow)
+    }
+
+    /// Ends a slow invocation whose parent has queued tasks. A new one ends sooner, and needs no further slot.
+    pub async fn abandon_slow_task(&self, task: TaskId, estimate: &Estimate) {
+        let remaining_time = Duration::from_secs_f64(estimate.remaining_seconds);
+        if let Role::Task(call) = self.role
+            && call.task == task
+            && estimate.is_slow
+            && call.max_slow_duration.is_some_and(|duration| remaining_time > duration)
+            && self.is_task_queued_behind(true)
+        {
+            match self.terminate_worker(WorkerEnd::WorkDone).await {}
+        }
     }
 
     /// Returns a default reply if the invocation has crashed.
