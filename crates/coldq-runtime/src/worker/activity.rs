@@ -185,6 +185,8 @@ impl ActivityMonitor {
             None => compute_heartbeat_interval(task_age)
                 .max(MIN_LEASE * (1 + u32::from(is_waiting || is_long && self.cpu_percent.is_some()))),
         };
+        // A parent's calls continue while it is lost, and its replacement must find out which did.
+        let interval = interval.max(MAX_UNPREDICTED_LEASE * worker.is_task_queued_behind(true).into());
         let interval = Lease::round_down(interval.min(MAX_RENEWAL_INTERVAL)).get_duration();
         // A worker whose requests queue writes fewer heartbeats, and renews its lease when half of it is left.
         let margin = congestion_margin.max(compute_queue_margin(heartbeat_latency));

@@ -82,6 +82,40 @@ fn replaced_parents_repeat_only_the_tasks_that_were_running() {
 }
 
 #[test]
+fn payloads_and_requests_of_a_task_do_not_grow_with_its_stage() {
+    let runs = run_seeds(0..2, |index| {
+        let task_count = [5000, 15_000][index as usize];
+        let mut workload = build_workload(Shape::Aggregate, task_count, 0.5);
+        workload.graph.max_running_task_count = Some(256);
+        let profile = Profile::load("standard").unwrap();
+        let counters = run_simulation(profile, 0, async |world| run_query(&world, &workload).await).unwrap().counters;
+        let request_count = counters.usage.read_request_count + counters.usage.write_request_count;
+        (counters.max_payload_bytes, request_count as f64 / f64::from(task_count))
+    });
+    assert!(
+        runs.iter().all(|&(payload_bytes, _)| payload_bytes < 4000) && runs[1].1 < runs[0].1 * 1.1,
+        "runs={runs:?}"
+    );
+}
+
+#[test]
+fn slow_task_is_repeated_while_tasks_are_queued_behind_it() {
+    let workload = build_limited_workload(Shape::Aggregate, 8.0);
+    let slow_workers = |profile: &mut Profile| {
+        (profile.launcher.faults.slow_probability, profile.launcher.faults.slow_factor) = (0.05, 10.0);
+    };
+    run_with_profile(slow_workers, async |world| {
+        let latency = run_query(&world, &workload).await?.latency;
+        let slow_workers = world.list_workers().into_iter().filter(|worker| worker.is_slow);
+        let durations = Vec::from_iter(slow_workers.map(|worker| worker.exited_at - worker.started_at));
+        let short_count = durations.iter().filter(|&&duration| duration < Duration::from_secs(8)).count();
+        ensure!(short_count >= 10 && short_count * 4 >= durations.len() * 3, "durations={durations:?}");
+        ensure!(latency < Duration::from_secs(70), "latency={latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn duplicate_of_a_parent_makes_no_call() {
     let workload = build_limited_workload(Shape::Aggregate, 1.0);
     let duplicate_every_call = |profile: &mut Profile| profile.launcher.faults.duplicate_probability = 1.0;

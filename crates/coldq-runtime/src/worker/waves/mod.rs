@@ -243,7 +243,8 @@ impl<'a> Dispatcher<'a> {
         let queue_duration = self.task_duration * queued.successor_count / (self.window.get_size() + 1);
         let lease_interval = ((queue_duration + self.task_duration) / 3).clamp(MIN_LEASE_INTERVAL, MAX_LEASE_INTERVAL);
         let queue_duration = queue_duration.saturating_sub(self.task_duration);
-        let max_slow_duration = self.retry_budget.may_repeat_slow_call().then(|| self.task_duration * 2 + START_TIMEOUT);
+        let max_slow_duration =
+            self.retry_budget.may_repeat_slow_call().then(|| self.task_duration * 2 + START_TIMEOUT);
         let may_postpone = self.inherited_call_count > 0 && queued.successor_count > self.window.get_size();
         let planned_index = phase.find_planned_worker(task);
         let is_own_planned_task = planned_index == Some(worker.index);
