@@ -1,6 +1,7 @@
 //! Turns a stage graph into a plan: validates it, packs its blobs and schedules its first phase.
 
 use bytes::Bytes;
+use coldq_protocol::cost::MAX_WORKER_COUNT;
 use coldq_protocol::schedule::{Observations, schedule_from_estimates};
 use coldq_protocol::{Deployment, QueryRecord, StageGraph};
 
@@ -95,7 +96,8 @@ fn add_first_phase(plan: &mut Plan) {
 fn select_inline_blobs(plan: &mut Plan, blobs: &mut Blobs) -> Vec<Vec<Bytes>> {
     let roots = plan.list_children(None);
     let total_bytes: usize = blobs.0.values().map(Bytes::len).sum();
-    if total_bytes <= MAX_PAYLOAD_BYTES.min(MAX_CLIENT_PAYLOAD_BYTES / roots.len()) {
+    let has_many_calls = plan.graph.stages.iter().any(|stage| stage.task_count > MAX_WORKER_COUNT);
+    if !has_many_calls && total_bytes <= MAX_PAYLOAD_BYTES.min(MAX_CLIENT_PAYLOAD_BYTES / roots.len()) {
         return Vec::new();
     }
     let parts;
