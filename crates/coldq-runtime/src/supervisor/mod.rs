@@ -22,11 +22,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::child::{Child, ListConditions, Phase, find_stragglers};
+use self::refusal::ADMISSION_CHECK_INTERVAL;
 use crate::error::convert_to_failure;
 use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin, compute_overload_margin};
 use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, MIN_LEASE, WorkerState};
 use crate::launch_limit::PermitKind;
-use crate::plan::{CLIENT_CALL_INTERVAL, Plan, Reply, Role, WORKER_CALL_INTERVAL};
+use crate::plan::{CLIENT_CALL_INTERVAL, MAX_COORDINATOR_COUNT, Plan, Reply, Role, WORKER_CALL_INTERVAL};
 use crate::query::Query;
 
 /// With 10% of all workers crashing, this many in a row happen to one worker in a hundred million.
@@ -114,6 +115,9 @@ struct State {
     replacement_count: u32,
     has_reached_launcher: bool,
     last_launch_error: Option<String>,
+    /// While the query has no slot: when its coordinators are called again, and which have yet to be in this round.
+    next_round_at: Option<Instant>,
+    due_coordinators: [bool; MAX_COORDINATOR_COUNT as usize],
 }
 
 impl Supervisor {
@@ -213,8 +217,13 @@ impl Supervisor {
                 return self.handle_refusal(&mut state, child_index, generation, error, events);
             }
             Event::RetryDue { child_index, generation, needs_next_generation } => {
-                let child = &mut state.children[child_index];
+                let child = &state.children[child_index];
                 if child.generation == generation && matches!(child.phase, Phase::Refused) {
+                    if !self.may_repeat_call(&mut state, child_index) {
+                        events.push(sleep(ADMISSION_CHECK_INTERVAL).map(|()| event).boxed());
+                        return None;
+                    }
+                    let child = &mut state.children[child_index];
                     child.start_generation(generation);
                     events.push(match needs_next_generation {
                         true => self.replace_child(child_index, child),

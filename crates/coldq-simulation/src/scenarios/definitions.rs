@@ -68,6 +68,14 @@ pub fn list_scenarios() -> Vec<Scenario> {
         beside_analysts("lookups-alone", "0.60 / 0.79", 0),
         beside_analysts("lookups-4-heavy", "1.4-4.1 / 5-12", 4),
         beside_analysts("lookups-40-heavy", "48 / 59", 40),
+        Scenario {
+            cluster: Cluster { cores_per_machine: 24, ..Cluster::SIX_CORES },
+            traffic: Some(Traffic {
+                heavy_query: model_aggregate(48, 0.2 * GB, 55.0, Division::Resumes),
+                ..create_traffic(40)
+            }),
+            ..beside_analysts("lookups-40-long", "45 / 57", 40)
+        },
         starved("starved-two-tasks", 60),
         starved("starved-1s-timeout", 1),
     ]

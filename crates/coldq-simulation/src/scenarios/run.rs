@@ -18,6 +18,8 @@ use crate::store::parse_commit_key;
 use crate::{Counters, World, run_simulation};
 
 const HEAVY_TIMEOUT_SECONDS: u64 = 60;
+/// Analysts who start together launch their first queries within this time.
+const MAX_PLANNING_SECONDS: f64 = 0.5;
 const MIN_WIDE_TASK_COUNT: usize = 10;
 
 /// When a stage's commits were stored, in ascending seconds since the submission. Unlike timelines, they include uploads.
@@ -100,6 +102,7 @@ impl Scenario {
         });
         let analysts = (0..traffic.heavy_analyst_count).map(async |_| {
             let mut runs = Vec::new();
+            sleep(world.draw_duration(0.0, MAX_PLANNING_SECONDS)).await;
             while world.started_at.elapsed().as_secs_f64() < traffic.duration_seconds {
                 runs.push(Self::run_query(world, &heavy_workload, policy, HEAVY_TIMEOUT_SECONDS).await?);
             }
