@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use coldq_protocol::cost::{CostModel, LINK_BYTES_PER_SECOND};
+use coldq_protocol::cost::{CostModel, LINK_BYTES_PER_SECOND, MAX_FAN_IN};
 use coldq_protocol::{DataSize, Distribution, Stage, StageGraph, StageInput, StageOutput};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -155,7 +155,7 @@ impl QueryModel {
             schema: create_schema(scale),
             partition_count,
             estimated_size: size.scale_by(stage.output_estimate_factor),
-            relay_program: (partition_count > 1).then(|| encode_value(&relay_program)),
+            relay_program: (partition_count > 1 || stage.task_count > MAX_FAN_IN).then(|| encode_value(&relay_program)),
         }
     }
 
