@@ -9,6 +9,7 @@ from harness.objects import copy_installation, delete_installation, get_root_key
 from tests.support.command_errors import get_error
 from tests.support.parquet_files import add_files
 from tests.support.statements import run_sql
+from tests.support.view_status import get_status, refresh_views
 
 DEFINITION = "MATERIALIZED VIEW v PARTITION BY day AS SELECT day, list(x)::VARCHAR AS xs FROM t GROUP BY day"
 ROWS = ['2026-01-01,"[2, 1]"', "2026-01-02,[3]", "2026-01-05,[4]"]
@@ -23,15 +24,6 @@ def catalog(cloud, tmp_path):
     assert get_status(cloud) == "0 partitions stored; missing: 2026-01-01 to 2026-01-05"
     assert refresh_views(cloud, "v") == ["2026-01-01 to 2026-01-05"]
     return cloud
-
-
-def get_status(cloud, name="v"):
-    return re.search(rf"^{name}\tmaterialized view, (.*?)\t", cloud.run_command("table", "list").stdout, re.M)[1]
-
-
-def refresh_views(cloud, *arguments):
-    """Returns the partitions of each step."""
-    return re.findall(r"to view `\w+` for (.+?) in \d", cloud.run_command("table", "refresh", *arguments).stderr)
 
 
 def read_rows(cloud, *arguments):

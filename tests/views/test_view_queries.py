@@ -6,6 +6,7 @@ from harness.comparison import assert_tables_equal
 from harness.dataset import load_dataset
 from tests.support.command_errors import get_error
 from tests.support.statements import run_sql
+from tests.support.view_status import get_status
 
 QUOTES = "quotes /* keep last per date, symbol, ts */"
 DAILY = "SELECT date, symbol, sum(size) AS volume FROM trades GROUP BY ALL"
@@ -66,11 +67,6 @@ QUERIES = {
 @pytest.fixture
 def dataset(cloud, tick_directories):
     return load_dataset(cloud, tick_directories["sorted"])
-
-
-def get_status(cloud, name):
-    lines = cloud.run_command("table", "list").stdout.splitlines()
-    return next(line.split("\t")[1] for line in lines if line.startswith(f"{name}\t"))
 
 
 @pytest.mark.parametrize("name", QUERIES)
