@@ -68,6 +68,8 @@ fn check_references(references: &References, version: &DatasetVersion) -> Result
         "a variable".into()
     } else if references.function_names.contains(SAMPLE_MARKER) {
         "a sample".into()
+    } else if references.function_names.contains("random") {
+        "random()".into()
     } else if references.has_open_pivot {
         "a PIVOT without a list of values".into()
     } else {

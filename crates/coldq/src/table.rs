@@ -178,6 +178,10 @@ async fn run_refresh_command(
             version_number = Some(added.version_number);
         }
         (table_count, failures) = (added.tables.len() + added.failures.len(), added.failures);
+    } else {
+        let has_choice =
+            options.snapshot_id.is_some() || choices.missing_files.is_some() || !choices.declared_types.is_empty();
+        ensure!(!has_choice, "--snapshot, --missing-files and --type need the name of a table");
     }
     let views = refresh_views(connection, &view_names, limits, (start_time, options.timeout)).await?;
     views.version_number.or(version_number).into_iter().for_each(terminal::print_version);

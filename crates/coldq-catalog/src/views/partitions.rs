@@ -161,3 +161,30 @@ fn enclose_spans<'a>(spans: impl Iterator<Item = &'a Span>) -> Option<PartitionR
     let ranges = spans.filter(|span| span.fingerprint.is_some()).map(|span| span.range.clone());
     ranges.reduce(|first, last| first.start..last.end)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steps_are_bounded_by_rows_and_by_valid_partitions() {
+        // Partition 2 is valid, 4 has lost its input, and the file of 5 also has rows of 6.
+        let spans =
+            [(0, Some(1), None, 10), (1, Some(1), None, 10), (2, Some(1), Some(1), 10), (3, Some(2), Some(1), 10)];
+        let spans = spans.into_iter().chain([(4, None, Some(1), 0), (5, Some(1), None, 30), (6, Some(2), None, 0)]);
+        let create_span = |(value, fingerprint, stored_fingerprint, row_count)| Span {
+            range: value..value + 1,
+            fingerprint,
+            stored_fingerprint,
+            row_count,
+        };
+        let states = PartitionStates { spans: spans.map(create_span).collect(), records_hash: 0 };
+        for (max_row_count, expected) in
+            [(0, &[0..1, 1..2, 3..4, 5..7][..]), (20, &[0..2, 3..4, 5..7]), (40, &[0..2, 3..7])]
+        {
+            let choose_next = |step: &PartitionRange| states.choose_step(step.end, max_row_count);
+            let steps = std::iter::successors(states.choose_step(VALUE_RANGE.start, max_row_count), choose_next);
+            assert_eq!(steps.collect_vec(), expected, "max_row_count={max_row_count}");
+        }
+    }
+}

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::StatementContext;
 use super::command::{Definition, ObjectKind};
-use crate::{Change, QueryOptions, Result, ViewRefresher};
+use crate::{Change, ClientError, Result, ViewRefresher, format_count};
 
 impl StatementContext<'_> {
     /// Stores no partition. Those of a replaced view stay, and are valid if its definition is the same.
@@ -49,10 +49,15 @@ impl StatementContext<'_> {
 
     /// The statement's timeout and cost limit cover all steps.
     pub(super) async fn refresh_view(&self, name: &str) -> Result<Change> {
+        if self.options.dataset_version.is_some() {
+            return Err(ClientError::Planning(
+                "REFRESH reads the latest version, so it takes no dataset_version".into(),
+            ));
+        }
         ObjectKind::MaterializedView.find_in(&self.get_catalog().load_version(None).await?, name)?;
         let mut refresher = ViewRefresher {
             connection: &self.connection,
-            options: QueryOptions { dataset_version: None, ..self.options.clone() },
+            options: self.options.clone(),
             remaining_dollars: self.options.max_cost_dollars,
             watcher: self.watcher,
         };
@@ -67,8 +72,7 @@ impl StatementContext<'_> {
         };
         let number = refresher.refresh_view(name, add_step).await?;
         let total = total.into_inner();
-        let description =
-            format!("wrote {} to view `{name}`", crate::format_count(total.row_count.unwrap_or(0), "row"));
+        let description = format!("wrote {} to view `{name}`", format_count(total.row_count.unwrap_or(0), "row"));
         Ok(Change { description, ..total }.with_dataset_version(number))
     }
 }

@@ -19,6 +19,8 @@ use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, Qu
 
 /// An ASOF join of this many rows costs a tenth of the default limit.
 const MAX_STEP_ROW_COUNT: u64 = 5_000_000_000;
+/// A step that costs more than its estimate must not reach the limit, or every refresh would fail at that step.
+const STEP_COST_FRACTION: f64 = 0.25;
 
 pub struct ViewRefresher<'a> {
     pub connection: &'a Connection,
@@ -106,7 +108,7 @@ impl ViewRefresher<'_> {
         }
     }
 
-    /// Returns the largest step from `start` on that is within the cost limit, or else the smallest.
+    /// Returns the largest step from `start` on whose estimate is well within the cost limit, or else the smallest.
     async fn plan_step(
         &self,
         version: &DatasetVersion,
@@ -120,7 +122,7 @@ impl ViewRefresher<'_> {
         for range in ranges.collect_vec() {
             let (statement, sink) =
                 self.connection.plan_partitions(version, view, range.clone(), options, self.watcher).await?;
-            let is_affordable = statement.estimate_cost_dollars() <= options.max_cost_dollars;
+            let is_affordable = statement.estimate_cost_dollars() <= STEP_COST_FRACTION * options.max_cost_dollars;
             step = Some((range, statement, sink));
             if is_affordable {
                 break;

@@ -14,7 +14,6 @@ use itertools::Itertools;
 
 use super::partition_keys::PartitionRestrictor;
 use super::row_order::RowOrder;
-use super::sharing::calls_random;
 use super::{Binder, Relation, is_same_name, plan};
 use crate::overloads::{Resolver, Typed};
 use crate::{MaterializedView, PartitionSource, ViewInput};
@@ -105,9 +104,6 @@ impl Binder<'_> {
         let mut relation = self.bind_query(&views[index].query)?.apply_alias(Some(&views[index].alias))?;
         for column in relation.columns.iter_mut().filter(|column| column.value.data_type == DataType::Null) {
             column.value = self.resolver.prepare_result(&column.value)?;
-        }
-        if self.materialized_tables.iter().map(|(.., body)| body).chain([&relation.plan]).any(calls_random) {
-            return plan_err!("a materialized view cannot depend on random()");
         }
         let column_name = &view.materialization.partition_column;
         let partition_column_index =
