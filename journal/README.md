@@ -89,6 +89,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [A benchmark of months and years](long-span-benchmark.md)
 - [Writing tables exactly once](table-writes.md)
 - [Transactions](transactions.md)
+- [Materialized views](materialized-views.md)
 - [Base files, parts and the scan list](table-parts.md)
 - [Concurrent steps of `table optimize`](concurrent-optimize.md)
 - [Deleting rows](deleting-rows.md)

@@ -172,14 +172,14 @@ class Sequence:
 
     def format_insertion(self, table: str) -> str:
         rows = []
-        for day in self.random.choices(DAYS, k=self.random.choice([1, 1, 2])):
+        for day in self.random.choices(DAYS, k=self.random.choice([1, 1, 2])) * 2:
             row = self.archive.create_row(day, 7)
             date = f"'2026-01-{day:02}'" if self.random.random() < 0.9 else "NULL"
             rows.append(f"({row.id}, {date}, '2026-01-{day:02} {row.hour % 24:02}:00:00', 7)")
         return f"INSERT INTO {table} (id, day, ts, price) VALUES {', '.join(rows)}"
 
     def format_deletion(self, table: str) -> str:
-        condition = self.random.choice(["", f" AND id % 2 = {self.random.randrange(2)}"])
+        condition = self.random.choice(["", " AND id % 2 = 0", " AND id % 2 = 1"])
         return f"DELETE FROM {table} WHERE day = '2026-01-{self.random.choice(DAYS):02}'{condition}"
 
     def format_definition(self, name: str) -> str:
@@ -240,8 +240,8 @@ class Sequence:
 
     def run_step(self) -> None:
         weights = {
-            self.refresh_views: 30,
-            self.write_rows: 16,
+            self.refresh_views: 25,
+            self.write_rows: 24,
             self.change_file: 14,
             self.run_transaction: 8,
             self.replace_definition: 7,
@@ -268,6 +268,7 @@ class Sequence:
         ]
         self.log += statements
         self.cloud.run_command("query", "; ".join(["BEGIN", *statements, "COMMIT"]))
+        self.cloud.run_command("table", "refresh")
         # The first version lacks the other tables.
         self.cloud.run_command("gc", "--version-retention", "0s")
 

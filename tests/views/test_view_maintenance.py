@@ -65,7 +65,7 @@ def test_sorting_invalidates_partitions_and_promotion_keeps_them(catalog):
     assert get_status(catalog) == "3 partitions stored; missing: none"
 
 
-def test_transaction_sees_its_writes_and_does_not_conflict_with_a_refresh(catalog):
+def test_view_has_the_writes_of_its_transaction(catalog):
     insertion = "INSERT INTO t VALUES (5, '2026-01-02')"
     run_sql(catalog, f"BEGIN; {insertion}; CREATE TABLE copy AS FROM v; COMMIT")
     assert run_sql(catalog, "FROM copy ORDER BY rowid") == [ROWS[0], '2026-01-02,"[3, 5]"', ROWS[2]]

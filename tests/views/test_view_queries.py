@@ -60,6 +60,11 @@ QUERIES = {
     "except": ("SELECT date, symbol FROM quotes EXCEPT SELECT date, symbol FROM trades WHERE size > 500", ""),
     "rollup": ("SELECT date, symbol, median(price::DOUBLE) AS p FROM trades GROUP BY date, ROLLUP (symbol)", ""),
     "unnest": (f"SELECT date, symbol, unnest([volume, 1]) AS v FROM ({DAILY})", ""),
+    "recursive_table": (
+        "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 3) "
+        f"SELECT date, volume * i AS v FROM ({DAILY}), r",
+        "",
+    ),
     "no_rows": ("SELECT date, symbol FROM trades WHERE size < 0", ""),
 }
 
@@ -124,6 +129,7 @@ def test_view_equals_its_query(dataset, name):
         ("SELECT date FROM trades, information_schema.tables", "a list of tables"),
         ("PIVOT trades ON symbol USING count(*) GROUP BY date", "PIVOT"),
         ("SELECT date, ts - ts FROM trades", "INTERVAL"),
+        ("SELECT date FROM result_0123456789abcdef01234567", "does not exist"),
         ("SELECT date FROM v", "does not exist"),
     ],
 )

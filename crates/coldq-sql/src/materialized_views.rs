@@ -55,15 +55,12 @@ pub struct ViewAnalysis {
     pub partition_type: DataType,
 }
 
-/// Fails if the rows may change although no table or definition of `version` does. The binder refuses `now()`.
-fn check_references(references: &References, version: &DatasetVersion) -> Result<()> {
-    let is_shared = |name: &&String| version.views.contains_key(*name) || version.find_table(name).is_some();
+/// Fails if the rows may change although no table or definition does. The binder refuses `now()`, and finds no saved result.
+fn check_references(references: &References) -> Result<()> {
     let input = if let Some(name) = references.file_sources.keys().next() {
         format!("the files `{name}`")
     } else if references.has_listing() {
         "a list of tables".into()
-    } else if let Some(name) = references.table_names.iter().find(|name| !is_shared(name)) {
-        return plan_err!("table `{name}` does not exist in the catalog");
     } else if !references.variable_names.is_empty() {
         "a variable".into()
     } else if references.function_names.contains(SAMPLE_MARKER) {
@@ -84,7 +81,7 @@ impl MaterializedView {
         let create_view = |(name, materialization): (&String, &Materialization)| {
             let reader = References { table_names: [name.clone()].into(), ..References::default() };
             let selected = reader.select_definitions(version.views.clone(), version.macros.clone());
-            let checked = selected.and_then(|selected| check_references(&selected.1, version).map(|()| selected));
+            let checked = selected.and_then(|selected| check_references(&selected.1).map(|()| selected));
             let ((statements, references), source) = match checked {
                 Ok(selected) => (selected, PartitionSource::Query),
                 Err(error) => (Default::default(), PartitionSource::Error(error.find_root().message().into_owned())),
