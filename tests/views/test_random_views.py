@@ -32,8 +32,10 @@ def generate_query(random, depth):
     keys = random.choice(["day", "day", "day, k", "day, k", "k", "month(day)"])
     pair = f"{random.choice(['a.day', 'a.day', 'b.day'])} AS day, a.k, a.x + coalesce(b.x, 100) AS x"
     unique_second = f"(SELECT day, k, x FROM {second} WHERE x IS NOT NULL GROUP BY ALL)"
+    grouping = random.choice(["ALL", "day, ROLLUP (k)", "CUBE (day, k)"])
+    asof_key = random.choice(["a.day = b.day", "a.k = b.k"])
     choices = [
-        f"SELECT day, k, sum(x)::INTEGER AS x FROM {first} GROUP BY {random.choice(['ALL', 'day, ROLLUP (k)', 'CUBE (day, k)'])}",
+        f"SELECT day, k, sum(x)::INTEGER AS x FROM {first} GROUP BY {grouping}",
         f"SELECT max(day) AS day, min(k) AS k, count(*)::INTEGER AS x FROM {first} GROUP BY {keys}",
         f"SELECT day, k, (sum(x) OVER (PARTITION BY {keys} ORDER BY x))::INTEGER AS x FROM {first}",
         f"FROM {first} QUALIFY rank() OVER (PARTITION BY {keys} ORDER BY x) <= 2",
@@ -42,7 +44,7 @@ def generate_query(random, depth):
         f"SELECT {pair} FROM {first} a, {second} b WHERE {match}",
         *(f"SELECT {pair} FROM {first} a {kind} JOIN {second} b ON {match}" for kind in ["", "LEFT", "RIGHT"]),
         f"SELECT a.* FROM {first} a {random.choice(['SEMI', 'ANTI'])} JOIN {second} b ON {match}",
-        f"SELECT a.day, a.k, b.x FROM {first} a ASOF LEFT JOIN {unique_second} b ON {random.choice(['a.day = b.day', 'a.k = b.k'])} AND a.x > b.x",
+        f"SELECT a.day, a.k, b.x FROM {first} a ASOF LEFT JOIN {unique_second} b ON {asof_key} AND a.x > b.x",
         f"FROM {first} a WHERE k {random.choice(['IN', 'NOT IN'])} (SELECT k FROM {second} b WHERE {match})",
         f"SELECT day, k, (SELECT count(*) FROM {second} b WHERE {match})::INTEGER AS x FROM {first} a",
         f"FROM {first} a WHERE x < 3 OR EXISTS (FROM {second} b WHERE {match} AND b.x > a.x)",

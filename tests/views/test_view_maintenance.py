@@ -53,7 +53,9 @@ def test_refresh_computes_only_the_partitions_whose_inputs_changed(catalog, sql,
     assert refresh_views(catalog) == expected_steps
     assert read_rows(catalog) == expected
     assert get_status(catalog).startswith(f"{len(expected)} partition")
-    assert refresh_views(catalog) == []
+    versions = catalog.run_command("table", "versions").stdout
+    assert refresh_views(catalog, "v") == []
+    assert catalog.run_command("table", "versions").stdout == versions
     assert read_rows(catalog, "--dataset-version", 3) == ROWS
 
 

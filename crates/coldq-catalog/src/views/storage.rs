@@ -48,6 +48,7 @@ impl Catalog {
         let column_index = computed.as_ref().map_or(stored.column_index, |computed| computed.partition_column_index);
         let new_files = computed.iter().flat_map(|computed| computed.files);
         let new_files = new_files.filter(|indexed| indexed.file.row_count > 0).cloned().collect_vec();
+        let has_new_files = !new_files.is_empty();
         // A valid partition was computed with the present definitions, and so has the columns of the new ones.
         let table = match (stored.table.as_ref().filter(|_| states.has_valid_partition()), computed) {
             (Some(table), _) => {
@@ -57,9 +58,13 @@ impl Catalog {
                 let index = valid_files.partition_point(|(value, _)| *value < range.start);
                 let mut scan_list = valid_files.into_iter().map(|(_, file)| files.reuse_file(file)).collect_vec();
                 scan_list.splice(index..index, new_files);
-                files.store_partition_table(scan_list).await?
+                match has_new_files || scan_list.len() < files.iterate_files().count() {
+                    true => files.store_partition_table(scan_list).await?,
+                    // An equal record saves the commit.
+                    false => Some(Arc::clone(table)),
+                }
             }
-            (None, Some(computed)) if !new_files.is_empty() => {
+            (None, Some(computed)) if has_new_files => {
                 Some(self.build_written_table(computed.directory.clone(), new_files, computed.schema).await?)
             }
             _ => None,
