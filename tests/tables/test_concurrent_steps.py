@@ -86,3 +86,9 @@ def test_run_that_loses_its_steps_to_another_run_succeeds(table):
     process = optimize_with_shared_commit(table, forward_request, table.optimize_files)
     assert process.returncode == 0 and process.stderr.count("discarded") == DAY_COUNT, process.stderr
     assert table.run_sql("SELECT id FROM t ORDER BY rowid") == SORTED_IDS
+
+
+def test_failed_run_names_the_steps_that_it_keeps(table):
+    table.delete_file("3.parquet")
+    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
+    assert process.returncode == 1 and f"the table keeps {DAY_COUNT - 1} finished steps" in process.stderr

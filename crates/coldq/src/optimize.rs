@@ -25,7 +25,7 @@ pub struct OptimizeArgs {
     /// Print the estimate of each step, and launch nothing
     #[arg(long)]
     dry_run: bool,
-    /// Width of the scan, and the limit for every stage. Steps then run one at a time [default: sized from the work]
+    /// The workers of each step. Steps then run one at a time [default: sized from the work]
     #[arg(long = "workers", value_name = "N")]
     worker_count: Option<u32>,
     /// The time allowed for each step
@@ -59,7 +59,7 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
         committer: Default::default(),
         conflict: Default::default(),
     };
-    let (estimated_dollars, committed_version) = (Cell::new(0.0), Cell::new(None));
+    let (estimated_dollars, committed_version, committed_count) = (Cell::new(0.0), Cell::new(None), Cell::new(0));
     let print_estimate = async |step: OptimizeStep| {
         estimated_dollars.update(|dollars| dollars + step.statement.estimate_cost_dollars());
         print_line(&format!("{}: {}", step.label, step.statement.describe_estimate()))
@@ -84,13 +84,21 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
             return Ok(());
         };
         print_message(&format!("{label}: {}", change.describe_summary()));
+        committed_count.update(|count| count + 1);
         committed_version.update(|number| change.dataset_version.max(number));
         Ok(())
     };
     let step_count = match args.dry_run {
-        true => optimizer.visit_steps(print_estimate, async |()| Ok(())).await?,
-        false => optimizer.visit_steps(write_step, commit_step).await?,
+        true => optimizer.visit_steps(print_estimate, async |()| Ok(())).await,
+        false => optimizer.visit_steps(write_step, commit_step).await,
     };
+    // The error describes only its own step.
+    let step_count = step_count.map_err(|error| match committed_count.get() {
+        0 => error,
+        count => {
+            error.context(format!("the table keeps {}, but another step failed", format_count(count, "finished step")))
+        }
+    })?;
     optimizer.check_conflicts().await?;
     let (estimated_dollars, mut committed_version) = (estimated_dollars.get(), committed_version.get());
     if committed_version.is_none() && !args.dry_run {

@@ -257,7 +257,8 @@ impl TableOptimizer<'_> {
         let input = Arc::new(options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?);
         let (query, sink) = self.connection.create_sorted_query((&quote_name(self.table_name), &input), unit, order)?;
         version.insert_table(self.table_name, Arc::clone(&input));
-        let connection = self.connection.with_max_task_count(choose_task_count(unit, &input));
+        let task_count = choose_task_count(unit, &input).max(options.plan.worker_count.unwrap_or(1).into());
+        let connection = self.connection.with_max_task_count(task_count);
         let sql = label_query("table optimize", &query);
         let statement = connection.prepare_query(&sql, &options, Some(&version), Some(&sink), self.watcher).await?;
         let label =
