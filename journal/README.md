@@ -15,7 +15,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [A simulation that can judge a scheduler](scheduler-simulation.md)
 - [The tail of a large scan](tails.md)
 - [Widths from committed sizes](adaptive-execution.md)
-- [Plans from committed sizes](plans-from-committed-sizes.md)
+- [Plans from committed sizes, and tasks of bounded size](plans-from-committed-sizes.md)
 - [Control traffic](control-traffic.md)
 - [Leases, false replacements and short timeouts](leases.md)
 - [A detached query that loses its machine](detached-watchdog.md)
