@@ -56,6 +56,14 @@ def test_computed_bounds_match_the_reference(dataset, monkeypatch):
     assert result.table["id"].to_pylist() == list(range(0, ROW_COUNT, 19))
 
 
+def test_estimate_of_a_pruned_scan_has_a_range(dataset, monkeypatch):
+    monkeypatch.setenv("COLDQ_COST_MODEL", '{"stage_latency_seconds": 0.000001}')
+    for bound, has_range in [("(SELECT day FROM bars WHERE id % 7 = 9)", True), ("DATE '2026-11-01'", False)]:
+        sql = f"SELECT id FROM bars WHERE day > {bound}"
+        estimate = dataset.cloud.run_command("query", "--dry-run", "--workers", 3, sql).stdout
+        assert ("as little as" in estimate) == has_range, estimate
+
+
 def test_long_tuple_lists_match_the_reference(dataset):
     indices = range(0, 2400, 37)
     days = ", ".join(f"('S{index % 50}', DATE '{TIMES[index].date()}')" for index in indices)

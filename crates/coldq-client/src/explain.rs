@@ -32,8 +32,12 @@ pub(crate) fn describe_estimate(estimate: &QueryEstimate) -> String {
             format_count(level_count.into(), "level")
         ),
     };
+    let low_estimate = estimate.low_estimate.map_or_else(String::new, |low| {
+        let (bytes, dollars) = (format_bytes(low.bytes_scanned), format_dollars(low.cost_dollars));
+        format!("; if joins prune the scans, as little as {bytes}, {:.1} s, {dollars}", low.seconds)
+    });
     format!(
-        "{} to scan, {exchange}{}, {:.1} s, {}",
+        "{} to scan, {exchange}{}, {:.1} s, {}{low_estimate}",
         format_bytes(estimate.bytes_scanned),
         format_count(estimate.worker_count.into(), "worker"),
         estimate.seconds,

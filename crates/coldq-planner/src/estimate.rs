@@ -7,6 +7,7 @@ use coldq_protocol::schedule::{MAX_NARROW_TASK_COUNT, ScheduledStage, StageKind,
 use coldq_protocol::{Distribution, Stage, StageGraph, Usage};
 
 use crate::distribute::scan::ScanSummary;
+use crate::stages::FinishedStages;
 
 /// Planning, the first cold start, the first read and the commit of the outcome.
 const QUERY_SECONDS: f64 = 0.45;
@@ -47,9 +48,63 @@ pub struct QueryEstimate {
     pub usage: Usage,
     /// The cost of the stages that scan. All other stages get their widths from measured sizes, and may cost nothing.
     pub min_cost_dollars: f64,
+    /// Set if a join prunes a scan. The other fields assume that it prunes nothing.
+    pub low_estimate: Option<LowEstimate>,
 }
 
-pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary) -> QueryEstimate {
+/// Applies if the joins' small inputs have as few keys and times as their low estimates.
+#[derive(Debug, Clone, Copy)]
+pub struct LowEstimate {
+    pub bytes_scanned: u64,
+    pub seconds: f64,
+    pub cost_dollars: f64,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PrunedScan {
+    pub byte_count: u64,
+    pub low_selectivity: f64,
+}
+
+pub(crate) fn estimate_query(stages: &FinishedStages, scans: &ScanSummary) -> QueryEstimate {
+    let estimate = estimate_graph(&stages.graph, scans);
+    let low_estimate = estimate_pruned_query(stages, scans).filter(|low| low.seconds < estimate.seconds);
+    QueryEstimate { low_estimate, ..estimate }
+}
+
+fn estimate_pruned_query(stages: &FinishedStages, scans: &ScanSummary) -> Option<LowEstimate> {
+    let pruned_scans = stages.drafts.iter().flat_map(|draft| &draft.pruned_scans);
+    pruned_scans.clone().next()?;
+    let mut graph = stages.graph.clone();
+    for (stage_index, draft) in stages.drafts.iter().enumerate() {
+        let stage = &graph.stages[stage_index];
+        let selectivity = draft.pruned_scans.iter().map(|scan| scan.low_selectivity).reduce(f64::max);
+        // An elastic consumer has at most about as many tasks as its producers.
+        let producer_count = stage.inputs.iter().map(|input| graph.get_stage(input.stage_index).task_count).max();
+        let work_seconds = stage.estimated_task_seconds * f64::from(stage.task_count) * selectivity.unwrap_or(1.0);
+        let task_count = match selectivity {
+            _ if !stage.is_elastic => stage.task_count,
+            Some(_) => graph.cost_model.choose_task_count(work_seconds),
+            None => producer_count.unwrap_or(1),
+        };
+        let stage = &mut graph.stages[stage_index];
+        stage.estimated_task_seconds = match selectivity {
+            Some(_) => work_seconds / f64::from(task_count.min(stage.task_count)),
+            None => stage.estimated_task_seconds,
+        };
+        stage.task_count = task_count.min(stage.task_count);
+    }
+    // Each round of an ASOF join scans the same table again, which the summary counts once.
+    let unpruned_bytes = scans.byte_count.saturating_sub(pruned_scans.clone().map(|scan| scan.byte_count).sum());
+    let passed_bytes: f64 = pruned_scans.map(|scan| scan.byte_count as f64 * scan.low_selectivity).sum();
+    let byte_count = scans.byte_count.min(unpruned_bytes + passed_bytes as u64);
+    let retrieval_dollars = scans.retrieval_dollars * byte_count as f64 / scans.byte_count.max(1) as f64;
+    let estimate = estimate_graph(&graph, &ScanSummary { byte_count, retrieval_dollars, sort_advice: None, ..*scans });
+    let cost_dollars = estimate.usage.compute_cost_dollars();
+    Some(LowEstimate { bytes_scanned: byte_count, seconds: estimate.seconds, cost_dollars })
+}
+
+fn estimate_graph(graph: &StageGraph, scans: &ScanSummary) -> QueryEstimate {
     let bytes_scanned = scans.byte_count;
     let stages = &schedule_from_estimates(graph);
     let worker_count = count_workers(graph, stages);
@@ -79,6 +134,7 @@ pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary) -> QueryEs
         usage,
         min_cost_dollars: (estimate_scan_dollars(graph, bytes_scanned) + usage.retrieval_dollars)
             .min(usage.compute_cost_dollars()),
+        low_estimate: None,
     }
 }
 

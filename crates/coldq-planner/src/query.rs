@@ -136,6 +136,6 @@ pub async fn plan_query_into(
     let mut stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
     (stages.graph.cost_model, stages.graph.exchange_level_count) = (cost_model, options.exchange_levels);
     stages.graph.max_running_task_count = options.worker_count;
-    let estimate = estimate_query(&stages.graph, &scans);
+    let estimate = estimate_query(&stages, &scans);
     Ok(DistributedPlan { row_schema, matched_file_keys, estimate, sort_advice: scans.sort_advice, stages })
 }

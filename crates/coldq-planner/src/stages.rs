@@ -12,6 +12,7 @@ use datafusion::error::Result;
 use crate::cost::{EXCHANGE_COMPRESSION_RATIO, estimate_transfer_seconds};
 use crate::distribute::relation::Fragment;
 use crate::elasticity::mark_elastic_stages;
+use crate::estimate::PrunedScan;
 
 /// A stage before encoding.
 ///
@@ -26,6 +27,8 @@ pub(crate) struct StageDraft {
     pub is_splittable: bool,
     conditions: Vec<SizeCondition>,
     work_seconds: f64,
+    /// The scans that get their splits from a join's other input.
+    pub pruned_scans: Vec<PrunedScan>,
 }
 
 /// An output that a fragment's rows are written to.
@@ -74,6 +77,7 @@ impl StageBuilder {
                 is_splittable: true,
                 conditions: self.conditions.clone(),
                 work_seconds: 0.0,
+                pruned_scans: Vec::new(),
             });
             self.drafts.len() as u32 - 1
         })

@@ -6,6 +6,7 @@ use coldq_fragment::{ExchangeInput, Expression, Operator, Partitioner, Plan, Rel
 use coldq_functions::AggregateId;
 use coldq_operators::hash_aggregate::{CountSets, SplitSets};
 use coldq_protocol::StageInput;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
@@ -29,6 +30,8 @@ use crate::row_pipeline::list_columns;
 pub(crate) struct AggregateSize {
     pub group_count: f64,
     set_count: f64,
+    /// The distinct values of the keys that are dates or timestamps. A group's rows are in the files of one such period.
+    period_count: f64,
     seconds_per_row: f64,
     /// For each function whose state holds values, the most that one state holds.
     value_counts: Vec<(AggregateId, f64)>,
@@ -44,7 +47,7 @@ const MIN_BUCKET_PARTITION_COUNT: u32 = 8192;
 impl AggregateSize {
     /// For states of a fixed size that have been computed already.
     pub fn from_group_count(group_count: f64) -> Self {
-        Self { group_count, set_count: 1.0, seconds_per_row: 0.0, value_counts: Vec::new() }
+        Self { group_count, set_count: 1.0, period_count: 1.0, seconds_per_row: 0.0, value_counts: Vec::new() }
     }
 
     /// Returns the number of values of `function` that the tasks of `input` hold for their largest group.
@@ -86,6 +89,7 @@ impl Distributor {
         let size = AggregateSize {
             group_count,
             set_count,
+            period_count: self.count_periods(aggregate)?,
             seconds_per_row,
             value_counts: self.count_state_values(aggregate)?,
         };
@@ -111,6 +115,12 @@ impl Distributor {
             states = self.count_sets(aggregate, states, VALUE_BYTES * set_size, &size)?.into();
         }
         Ok(self.merge_partial_states(aggregate, states, &size, required)?.into())
+    }
+
+    fn count_periods(&mut self, aggregate: &AggregateExec) -> Result<f64> {
+        let (mut keys, schema) = (aggregate.group_expr().input_exprs(), aggregate.input().schema());
+        keys.retain(|key| matches!(key.data_type(&schema), Ok(DataType::Date32 | DataType::Timestamp(..))));
+        self.estimator.estimate_distinct_count(&keys, aggregate.input())
     }
 
     fn count_state_values(&mut self, aggregate: &AggregateExec) -> Result<Vec<(AggregateId, f64)>> {
@@ -179,7 +189,7 @@ impl Distributor {
         &self,
         aggregate: &AggregateExec,
         relation: Relation,
-        &AggregateSize { group_count, set_count, seconds_per_row, ref value_counts }: &AggregateSize,
+        &AggregateSize { group_count, set_count, period_count, seconds_per_row, ref value_counts }: &AggregateSize,
     ) -> Result<Relation> {
         let key_columns = list_key_sources(aggregate);
         relation.map_fragments(|fragment| {
@@ -187,7 +197,10 @@ impl Distributor {
             let task_count = f64::from(fragment.task_count);
             let state_count =
                 match fragment.clustering.filter(|clustering| key_columns.contains(&Some(clustering.column_index))) {
-                    Some(clustering) => group_count * task_count.min(clustering.run_count as f64) + task_count,
+                    Some(clustering) => {
+                        let runs_per_group = (clustering.run_count as f64 / period_count).max(1.0);
+                        group_count * task_count.min(runs_per_group) + task_count
+                    }
                     None => group_count * task_count,
                 };
             let count_values =

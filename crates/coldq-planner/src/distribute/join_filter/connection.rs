@@ -13,6 +13,8 @@ use itertools::Itertools;
 
 use crate::distribute::Distributor;
 use crate::distribute::relation::Fragment;
+use crate::distribute::scan::estimate_filter_selectivity;
+use crate::estimate::PrunedScan;
 use crate::join_columns::{JoinColumns, LEFT, RIGHT};
 
 impl Distributor {
@@ -54,6 +56,8 @@ impl Distributor {
         let input = StageInput { is_required, ..output.create_input(Distribution::Partitioned) };
         let splits = ExchangeInput::new(vec![input], output.fragment.plan.schema()).into_plan(Vec::new())?;
         self.stages.drafts[stage_index].is_splittable = false;
+        let (byte_count, low_selectivity) = (scan.get_byte_count(), estimate_filter_selectivity(scan));
+        self.stages.drafts[stage_index].pruned_scans.push(PrunedScan { byte_count, low_selectivity });
         ScanListedSplits::create_plan(scan, splits, read_domains()?)
     }
 }
