@@ -42,6 +42,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Small join inputs and self-joins](join-inputs.md)
 - [Pruning by a join's small input, and joins chosen at run time](join-filters.md)
 - [Pruning by computed bounds, and lists of tuples](computed-bounds.md)
+- [Pruning before the manifests are read](deferred-manifests.md)
 - [One order of rows at any width](row-order.md)
 
 ## Operators

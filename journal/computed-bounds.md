@@ -29,5 +29,4 @@ Floats, decimals and lists with a NULL keep the chain of `OR`.
 ## What remains
 
 - Bounds on floats and strings, and bounds under `OR`, prune nothing.
-- A long list of tuples prunes by the product of its fields' values, not by each pair.
-- A written chain of `OR` is not rewritten.
+- Tuples and chains of `OR` have since become [joins](deferred-manifests.md), which prune by each pair.

@@ -11,6 +11,8 @@ three minutes for 206,280 files and was stopped. Eight need about one, and seven
 
 ## Planning
 
+These footers had no valid time bounds. [A later note](deferred-manifests.md) has the correction and newer figures.
+
 `python -m benchmarks plan-archive`, by default and with `--rows-per-file 1580000`, on the release build of 75e2dba, under `standard`, with one store node. The 32 cores were shared, at a load of about 35.
 Times are the median and worst of three runs in seconds, including the process's start. The last three columns are the planner's estimates for the first catalog.
 

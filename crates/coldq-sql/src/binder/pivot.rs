@@ -21,7 +21,8 @@ use crate::overloads::Typed;
 
 use crate::parser::PIVOT_MARKER;
 
-const MAX_PIVOT_COLUMN_COUNT: usize = 10_000;
+/// Below the limit of a select list. Binding takes quadratic time: 8 s for 10,000 columns.
+const MAX_PIVOT_COLUMN_COUNT: usize = 4000;
 
 /// The name of a result column, and the condition that selects its rows.
 type PivotColumn = (String, Expr);
