@@ -31,6 +31,7 @@ VIEW_NAMES = ["first_view", "second_view", "third_view"]
 KILL_PROBABILITY = 0.15
 PAUSE_PROBABILITY = 0.25
 UNREADABLE_INPUT_PATTERN = re.compile(r"was (deleted|overwritten) after it was indexed")
+LOST_FILE_PATTERN = re.compile(r"catalog/data/\S+ was deleted")
 REFUSED_REFRESH_PATTERN = re.compile(f"{UNREADABLE_INPUT_PATTERN.pattern}|does not exist|cannot refresh `t`")
 
 
@@ -97,7 +98,7 @@ class Sequence:
             workers = self.random.choice([None, None, 3])
             return self.cloud.run_query(sql, "--dataset-version", number, worker_count=workers).table
         except CommandError as error:
-            if not UNREADABLE_INPUT_PATTERN.search(str(error)):
+            if not UNREADABLE_INPUT_PATTERN.search(str(error)) or LOST_FILE_PATTERN.search(str(error)):
                 raise ViolationError(f"`{sql}` failed at version {number}: {error}") from error
             return None
 
@@ -152,8 +153,14 @@ class Sequence:
 
     def change_file(self) -> None:
         archive = self.archive
-        changes = [archive.upload_file, archive.overwrite_file, archive.move_file, archive.delete_file]
-        change: Callable[[], str] = self.random.choice(changes[: 4 if len(archive.files) > 2 else 1])
+        changes = [
+            archive.upload_file,
+            archive.overwrite_file,
+            archive.overwrite_file,
+            archive.move_file,
+            archive.delete_file,
+        ]
+        change: Callable[[], str] = self.random.choice(changes[: None if len(archive.files) > 2 else 1])
         self.log.append(f"{change.__name__} {change()}")
         self.refresh_tables()
 
@@ -206,7 +213,7 @@ class Sequence:
 
     def replace_definition(self) -> None:
         name, shared_name = self.random.choice(VIEW_NAMES), self.random.choice(list(SHARED_DEFINITIONS))
-        statements = [self.format_definition(name)] * 4 + [self.random.choice(SHARED_DEFINITIONS[shared_name])] * 3
+        statements = [self.format_definition(name)] * 4 + [self.random.choice(SHARED_DEFINITIONS[shared_name])] * 6
         self.run_sql("define", self.random.choice([*statements, f"DROP MATERIALIZED VIEW {name}"]))
 
     def optimize_table(self) -> None:
@@ -244,7 +251,7 @@ class Sequence:
             self.write_rows: 24,
             self.change_file: 14,
             self.run_transaction: 8,
-            self.replace_definition: 7,
+            self.replace_definition: 10,
             self.optimize_table: 6,
             self.restore_relation: 6,
             self.check_earlier_version: 4,

@@ -84,6 +84,17 @@ def test_stored_uuids_and_computed_ones_compare_alike(cloud, tmp_path):
             refresh_views(cloud, "v")
 
 
+def test_file_that_is_overwritten_with_equal_statistics_invalidates_its_partition(cloud, tmp_path):
+    cloud, prefix = add_files(cloud, tmp_path, {"day=1/a.parquet": {"x": [1, 2]}, "day=2/a.parquet": {"x": [3]}})
+    create_view(cloud, "FROM t")
+    refresh_views(cloud, "v")
+    cloud.create_client().put_object(
+        Bucket=cloud.bucket, Key=f"{prefix}day=1/a.parquet", Body=encode_file({"x": [2, 1]})
+    )
+    assert refresh_views(cloud) == ["1"]
+    assert run_sql(cloud, "SELECT x FROM v ORDER BY day") == ["2", "1", "3"]
+
+
 def test_changed_column_type_invalidates_every_partition(cloud, tmp_path):
     cloud, _ = add_files(cloud, tmp_path, {"a.parquet": {"day": [1], "x": [2**24 + 1]}})
     create_view(cloud, "FROM t")

@@ -59,6 +59,19 @@ def test_refresh_computes_only_the_partitions_whose_inputs_changed(catalog, sql,
     assert read_rows(catalog, "--dataset-version", 3) == ROWS
 
 
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [("CREATE OR REPLACE MACRO scale(x) AS 10 * x", "100"), ("CREATE OR REPLACE VIEW w AS FROM t WHERE x > 2", "7")],
+)
+def test_changed_definition_of_an_input_invalidates_every_partition(catalog, sql, expected):
+    run_sql(catalog, "CREATE PERSISTENT MACRO scale(x) AS x; CREATE VIEW w AS FROM t")
+    run_sql(catalog, "CREATE OR REPLACE MATERIALIZED VIEW v PARTITION BY day AS SELECT day, scale(x) AS x FROM w")
+    refresh_views(catalog)
+    run_sql(catalog, sql)
+    assert get_status(catalog).startswith("0 partitions")
+    assert run_sql(catalog, "SELECT sum(x) FROM v") == [expected]
+
+
 def test_sorting_invalidates_partitions_and_promotion_keeps_them(catalog):
     catalog.run_command("table", "optimize", "t", "--partition-by", "day", "--sort-by", "x")
     assert read_rows(catalog)[0] == '2026-01-01,"[1, 2]"'
