@@ -274,7 +274,7 @@ impl Model {
         });
         let rows = self.read_sorted_rows(&inputs);
         let order = TableOrder { partition_columns: vec!["day".into()], sort_columns: vec!["id".into()] };
-        let inputs = inputs.into_iter().map(|indexed| indexed.file).collect();
+        let inputs: Vec<_> = inputs.into_iter().map(|indexed| indexed.file).collect();
         let mut part = self.state.plan_parts([&inputs[..]].into_iter(), &order).unwrap().remove(0);
         part.files = rows.chunks(3).map(|rows| self.write_file(rows.to_vec())).collect();
         (!rows.is_empty()).then_some(part)
