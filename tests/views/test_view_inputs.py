@@ -5,7 +5,9 @@ from datetime import UTC, datetime
 
 import pyarrow as pa
 import pytest
+from deltalake import DeltaTable, write_deltalake
 
+from tests.support.lake_tables import Lake
 from tests.support.parquet_files import add_files, encode_file
 from tests.support.statements import run_sql
 from tests.support.view_status import get_status, refresh_views
@@ -93,6 +95,19 @@ def test_file_that_is_overwritten_with_equal_statistics_invalidates_its_partitio
     )
     assert refresh_views(cloud) == ["1"]
     assert run_sql(cloud, "SELECT x FROM v ORDER BY day") == ["2", "1", "3"]
+
+
+def test_view_follows_the_log_of_a_delta_table(cloud, tmp_path):
+    lake, query = Lake(cloud, tmp_path), "SELECT day, sum(x) FROM t GROUP BY ALL"
+    write_deltalake(lake.path, pa.table({"day": [1, 2, 2, 3], "x": [1, 2, 3, 4]}), partition_by=["day"])
+    lake.run_table_command("add", "t", lake.url)
+    create_view(lake.cloud, query)
+    assert_view_equals_query(lake.cloud, query)
+    DeltaTable(lake.path).delete("x = 2")
+    lake.run_table_command("refresh", "t")
+    assert get_status(lake.cloud) == "2 partitions stored; missing: 2"
+    assert_view_equals_query(lake.cloud, query)
+    assert run_sql(lake.cloud, "FROM v ORDER BY ALL") == ["1,1", "2,3", "3,4"]
 
 
 def test_changed_column_type_invalidates_every_partition(cloud, tmp_path):
