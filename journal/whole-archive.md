@@ -16,3 +16,6 @@ A second, on 64 machines with 64 days, asks whether division, waves and the stor
   analysts' queries still get whole reference answers on the cluster.
 - **No metering.** Reading the stand-ins' counters takes seconds for each query, and gave no figure last time. Dollars and CPU time are the engine's own.
 - **65 MB of packages and one compressed binary** are copied instead of 600 MB, which took six minutes.
+
+**1,000 machines could not be had.** The pool refused more than 500. Their disks hold half of the archive, so the run has 270 real days instead of 540, on 487 worker machines of two cores, which keeps the
+number of cores. Queries of up to a year then have their full size. Those over everything have half of it, and the store has half as many peers.
