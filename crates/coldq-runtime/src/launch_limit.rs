@@ -9,6 +9,7 @@
 //! | Planned, with the twins and the watchdog | | W + 33 |
 //! | First replacement of a worker | The heartbeat of generation 1 | W |
 //! | Further replacement of a coordinator | The heartbeat of its generation | 3 x 15 |
+//! | The same of a parent of planned waves | The same | W x 15 |
 //! | Any other replacement | That, and a permit | W / 4 + 16 |
 //! | Helper | A permit for every four, and one second call | 5 x (W / 4 + 8) |
 //! | Helper of an underestimated task or a slow worker, or in waves | The same | 5 x 128 |
@@ -26,10 +27,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 
+use crate::plan::Phase;
 use crate::query::Query;
 
 pub const HELPERS_PER_PERMIT: u32 = 4;
-/// A query cannot end without a coordinator, so other workers' faults must not use up their replacements.
+/// A query cannot end without a coordinator, so other workers' faults must not use up their replacements. The same
+/// holds for a parent of planned waves, whose queue consumers would run one task at a time.
 const FREE_COORDINATOR_GENERATION_COUNT: u32 = 16;
 /// A parent that loses a whole window at once, as when a launcher node fails, can fill it again.
 const FREE_FAILURE_COUNT: u32 = 20;
@@ -77,8 +80,9 @@ impl RetryBudget {
 
 impl Query {
     pub fn needs_permit(&self, worker_index: u32, generation: u32) -> bool {
-        let free_count =
-            if worker_index < self.plan.count_coordinators() { FREE_COORDINATOR_GENERATION_COUNT } else { 1 };
+        let is_parent = |phase: &Phase| phase.waves.is_planned && phase.find_parent_slot(worker_index).is_some();
+        let is_needed = worker_index < self.plan.count_coordinators() || self.plan.phases.list_phases().any(is_parent);
+        let free_count = if is_needed { FREE_COORDINATOR_GENERATION_COUNT } else { 1 };
         generation > free_count + self.get_age().div_duration_f64(FREE_GENERATION_INTERVAL) as u32
     }
 

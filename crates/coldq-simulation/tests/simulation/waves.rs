@@ -116,6 +116,23 @@ fn slow_task_is_repeated_while_tasks_are_queued_behind_it() {
 }
 
 #[test]
+fn parents_that_are_lost_repeatedly_are_replaced_each_time() {
+    let mut workload = build_workload(Shape::Aggregate, 2000, 3.0);
+    workload.graph.max_running_task_count = Some(256);
+    run_with_seeds("fault-free", 1, async |world| {
+        let kill_parents = async {
+            for _ in 0..4 {
+                sleep(Duration::from_secs(4)).await;
+                world.kill_workers(3..16);
+            }
+        };
+        let latency = futures::join!(run_query(&world, &workload), kill_parents).0?.latency;
+        ensure!(latency < Duration::from_secs(50), "latency={latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn duplicate_of_a_parent_makes_no_call() {
     let workload = build_limited_workload(Shape::Aggregate, 1.0);
     let duplicate_every_call = |profile: &mut Profile| profile.launcher.faults.duplicate_probability = 1.0;

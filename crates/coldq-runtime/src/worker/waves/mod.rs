@@ -19,7 +19,7 @@ use coldq_aws::{CloudError, CloudErrorKind};
 use futures::channel::mpsc::unbounded;
 use futures::future::{BoxFuture, Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::task_call::TaskCalls;
@@ -48,7 +48,7 @@ struct QueuedTask {
 }
 
 /// How the launcher or an invocation has answered a call.
-type Response = Result<Reply, CloudError>;
+type Response = Result<Box<Reply>, CloudError>;
 
 enum AttemptEnd<'a> {
     Committed,
@@ -271,7 +271,12 @@ impl<'a> Dispatcher<'a> {
             let (call_id, called_at) = (worker.query.platform.draw_random_bits(), Instant::now());
             let is_account_full = refusal_count > 0 || worker.query.is_launch_throttled.load(Ordering::Relaxed);
             let call = TaskCall { task, call_id, lease_interval, queue_duration, is_account_full, max_slow_duration };
-            match select(worker.call_task(call, refusal_count).boxed(), worker.wait_for_silence(call).boxed()).await {
+            match select(
+                worker.call_task(call, refusal_count).map_ok(Box::new).boxed(),
+                worker.wait_for_silence(call).boxed(),
+            )
+            .await
+            {
                 Either::Left((response, _)) => AttemptEnd::Returned(response, called_at.elapsed()),
                 Either::Right(((), response)) => AttemptEnd::Silent(response),
             }
