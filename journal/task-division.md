@@ -1,6 +1,6 @@
 # Dividing any task on its own rate
 
-Merged as b42ec91f. Its gains are simulated: on real workers only its answers and the CPU time of its pieces were checked.
+Merged as b42ec91f. Apart from one scan [on real workers](#real-workers), its gains are simulated.
 
 **Problem.** On 480 cores, most slow queries waited for a few tasks while the cluster was idle. Only a scan that [lagged its peers](task-splitting.md) was
 divided. So 17 equal tasks of 13 s, a stage's only task, and every task that reads an exchange ran whole.
@@ -46,6 +46,18 @@ These figures precede two limits: work is a reason only among at most 128 runnin
 
 An earlier version of this change, alone and without leases, gave 5.83 / 6.62, 2.41 / 3.00 and 6.55 / 6.61 s for the first, second and fourth rows.
 
+## Real workers
+
+The debug build of f1b5d1bb, on one `zero-latency` node of a 32-core machine with a load of 160 to 300. `coldq query` sums by `n % 1000`, over 24 million rows in 8 files,
+`CASE WHEN n % 64 = 0 THEN levenshtein(repeat(n::VARCHAR, 12), repeat((7 * n)::VARCHAR, 12)) END`. The planner chose 6 workers. The runs alternated, and their answers were equal.
+
+| `max_piece_count` | Longest attempt, CPU s | All CPU s | Invocations | Elapsed s, mostly waiting for cores |
+|---|---|---|---|---|
+| 1 | 4.8, 5.0, 4.6 | 26, 27, 25 | 12 | 29, 37, 13 |
+| 16 | 1.3, 1.3, 0.9 | 37, 34, 31 | 45, 43, 48 | 20, 13, 8 |
+
+The same expression on every one of 800,000 rows was planned as one task, and took 30 CPU s undivided.
+
 ## What failed
 
 - **Permits were drawn after the decision.** `b-long-tasks` started 49 helpers and gained nothing: a race with one missing piece cannot be won. Permits now come first and
@@ -60,13 +72,14 @@ An earlier version of this change, alone and without leases, gave 5.83 / 6.62, 2
 
 `COLDQ_POLICY='{"forces_division": true}'` divides every divisible task at a random time, and some pieces again. A quarter of the random queries and 600 fault schedules use it.
 The schedules now also check the result's order. The planner's tests run nested pieces of every kind.
-With it, the 134 tests of band aggregates, open bands, long frames and running windows passed on real workers, and so did 150 random queries (700000 to 700149; few of them reach cells).
+With it, the 134 tests of band aggregates, open bands, long frames and running windows passed on real workers, and so did 450 random queries (from 700000 and 710000; few of them reach cells).
 A stage whose program depends on its task index has task parameters. It is therefore not elastic, and is divided only if the planner gave it subcells.
 
 ## Left
 
 - Not divisible: a stage that is not elastic and scans nothing, aligned inputs, cells of aggregates, of summarized windows, of bands that leave their cell and of pruned scans, and one key of an aggregate or window. A cell has eight subcells.
+- A query whose stages each have one task is not divided. Pieces of at least 4 s, which write heartbeats, would probably keep its reported cost right. That was not tried.
 - Sorts and windows report the rows that they have emitted. That gain was not measured. The output of aggregates and spilled joins reports nothing, and is divided after about 1.5 s without progress.
 - Work is a reason only among at most 128 running tasks. No run on real machines shows whether more would gain, and the first policy collapsed there.
 - A commit's upload is not overlapped, divided or shown in timelines, and readers fetch the same padding.
-- Parents still replace slow workers, and consumers still repeat late short tasks. See the note above for the attempt to narrow the first.
+- Parents still replace slow workers, and consumers still repeat late short tasks. Narrowing the first [failed](helper-accounting.md#when-every-worker-is-slow).
