@@ -9,11 +9,13 @@ use parquet::file::statistics::{Statistics, ValueStatistics};
 
 use super::encodings::encode_deltas;
 
+type EncodeValues<T> = fn(&[T], &mut Vec<u8>);
+
 pub(super) trait PhysicalValue: Copy + Ord + Hash + Send + 'static {
     /// The bytes of the length that precedes a value in the `PLAIN` encoding.
     const LENGTH_BYTES: usize = 0;
     /// Is `Some` if the type has the encoding `DELTA_BINARY_PACKED`.
-    const ENCODE_DELTAS: Option<fn(&[Self], &mut Vec<u8>)> = None;
+    const ENCODE_DELTAS: Option<EncodeValues<Self>> = None;
 
     /// Appends a value for each row of `array`. That of a NULL is arbitrary.
     fn append_values(array: &dyn Array, values: &mut Vec<Self>);
@@ -50,7 +52,7 @@ impl PhysicalValue for i32 {
 }
 
 impl PhysicalValue for i64 {
-    const ENCODE_DELTAS: Option<fn(&[Self], &mut Vec<u8>)> = Some(encode_deltas);
+    const ENCODE_DELTAS: Option<EncodeValues<Self>> = Some(encode_deltas);
 
     fn append_values(array: &dyn Array, values: &mut Vec<Self>) {
         append_integers(array, values, |decimal| decimal as Self);
