@@ -383,3 +383,19 @@ The injected bugs sit between the runtime and its store client, so the product h
 | `attempt-id-from-payload` | Duplicates share their object names | 10 |
 
 The simulation does not run SQL operators. `measure --machines N --congestion-ms N` shares cores and delays store requests.
+
+## Transactions, division and waves
+
+The check had no statement that removes rows. Now two writers run transactions and deletions on a table with a materialized view, beside `optimize`, refreshes and `gc`.
+Each transaction appends its token to a log at the next position, so a read shows whether the history is serial, and which rows must exist.
+
+`python -m checks.promises --seed 41 --queries 600 --analysts 8 --partitions --profiles standard reused chaos`, release builds, 672 queries for each profile, on 32 cores that other work
+kept at a load of 110 to 450:
+
+| Commit | Success rate under `standard`, `reused`, `chaos` | Required | Other violations |
+|---|---|---|---|
+| 5809f554, without transactions | **0.983, 0.988, 0.986** | 0.999, 0.999, 0.99 | None |
+| e8b683ce, with 203 transactions and 88 deletions | **0.993, 0.991, 0.988** | The same | None |
+
+All 41 failures were explicit timeouts at 60 s, and 39 were long queries on one to three workers. The load may explain those, but b02f623c passed the first two profiles on a loaded machine, and no run had idle cores.
+The other two, at 5809f554, are unexplained. In one, a join of 8 CPU seconds stayed at 57 of 58 tasks until its deadline, during a launcher's restart and another's partition.
