@@ -93,6 +93,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Materialized views](materialized-views.md)
 - [Base files, parts and the scan list](table-parts.md)
 - [Concurrent steps of `table optimize`](concurrent-optimize.md)
+- [The CPU time of `table optimize`](sort-cpu-time.md)
 - [Deleting rows](deleting-rows.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Files with two readings](ambiguous-files.md)

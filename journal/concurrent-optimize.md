@@ -33,7 +33,27 @@ Only the last was built. The others were rejected by reasoning.
 
 7b12378c also has the workers' leases. The gains of the window and of the group commit were not separated.
 
+## Commits outside the window
+
+I extrapolated those figures to 40 s for 250 days, and then measured 82 s. Steps were reported up to 25 s after their commit.
+The commit lock is not fair, and a step waited for it even if another had committed its part. It held its slot of the window meanwhile, and that wait counted as a slow cloud,
+so the window shrank and the batches had two parts.
+
+A step now leaves the window when its query ends, and waits for either its outcome or the lock. The same command on 250 such days in 2,000 files, with load averages of up to 360
+and equal row counts and hash sums (not compared in the first run):
+
+| Build | Seconds | Dataset versions committed |
+|---|---|---|
+| Before | 82, 58, 54 | about 115, 89, 101 |
+| d6b13398 | 30.3, 26.3, 16.1 | 47, 40, 29 |
+
+That build also [omits the constant key](sort-cpu-time.md), and the gains were not separated. The dry run of the 250 days took 4 s before.
+
+## Two runs at once
+
+A created table promotes each part at once. So two runs each won some steps, lost the others, and both failed on a sorted table. Now a lost step is discarded without stopping the others,
+and the run fails at its end only if the table is not in order. Planning the lost steps again was rejected by reasoning: a table that keeps changing would need a limit on passes and on their cost.
+
 ## Left open
 
-The target is 30 s for 250 small days; these figures extrapolate to 40 s. Real days have not been measured. Sorted input is still shuffled,
-and adding each part of a batch indexes all base files again.
+The client takes 9 s of CPU time for the 250 days, mostly because each commit builds manifests again, on the thread that drives the steps. Adding each part of a batch indexes all base files again.
