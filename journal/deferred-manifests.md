@@ -46,6 +46,7 @@ Only the last was built.
 - I merged row groups into runs only if over 40,000 survived, instead of counting those of the surviving manifests. Four plans grew by 25 to 33% in width, so it was reverted.
 - After literal rows have pruned, every remaining split has a match, so the run-time filter looks useless, although it still skips most pages. Its estimate is now scaled by
   the fraction that the literals left.
+- Bounds first passed through every branch of a `CASE`. Thirty nested ones then took exponential time, which a test of linear growth showed.
 - Two apparent wrong answers were DuckDB's. On Parquet bounds without NaN, it takes `NOT isnan(price)` and `price <> 'NaN'` as true for every row.
 
 ## Planning
@@ -67,7 +68,11 @@ the last column names the one that applies.
 | `universe_realized_variance` | 1.70, 2.02 | 1.32, 1.48 | 0.42 | 0.34 | 171 | 171 | 3 |
 | `yearly_spread_profile` | 0.79, 2.12 | 0.78, 0.80 | 0.24 | 0.28 | 24 | 24 | |
 
-The other six queries of the benchmark take 0.06 to 0.16 CPU seconds, as before. **The target of 0.5 s was not shown,** since no idle machine was available.
+The other six queries of the benchmark take 0.06 to 0.16 CPU seconds, as before.
+
+At a quieter moment, with a load average still near 150, the medians of three runs met **the target of 0.5 s for 9 of 12 queries** (e8b683ce). The misses were `monthly_order_imbalance` (0.58 s),
+`quotes_at_events` (0.56) and `universe_effective_spread` (0.51). With 1,041,120 files (`plan-archive --rows-per-file 1580000`, b2219a1a), **7 of 12** met it. Those three took 1.04, 0.87 and 0.58 s,
+`yearly_spread_profile` 0.58 and `quarterly_quote_to_trade_ratio` 0.56. The earlier build was not run again on that catalog.
 
 The roofline is modelled. The start, the version record and one round of manifests take about 0.16 s, which is what the smallest query took on a quieter machine. A round of
 hundreds of requests lasts as long as its slowest, 0.1 to 0.17 s. A file list has about 25 bytes for each file, mostly its ETag, so a million files take 0.5 s on the client's link.

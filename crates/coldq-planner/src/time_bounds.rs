@@ -199,11 +199,10 @@ pub(crate) fn trace_time_bounds(expression: &Expression, plan: &Plan, bodies: &T
     } else if let Some(column_index) = get_column_index(&base) {
         trace_column_bounds(&source, column_index, bodies)?
     } else if let Some(case) = base.downcast_ref::<CaseExpr>() {
-        // A scalar subquery fails in one branch if it has several rows.
+        // A scalar subquery fails in its other branch if it has several rows. Following two would take exponential time.
         let results = case.when_then_expr().iter().map(|(_, result)| result).chain(case.else_expr());
-        let bounds =
-            results.filter(|result| !always_fails(result)).map(|result| trace_time_bounds(result, &source, bodies));
-        unite_bounds(bounds.collect::<Result<Vec<_>>>()?).unwrap_or(UNBOUNDED)
+        let only_result = results.filter(|result| !always_fails(result)).exactly_one();
+        only_result.map_or(Ok(UNBOUNDED), |result| trace_time_bounds(result, &source, bodies))?
     } else if let Some(argument) = find_only_argument(&base) {
         let (argument_type, argument_bounds) =
             (argument.data_type(&source.schema())?, trace_time_bounds(argument, &source, bodies)?);

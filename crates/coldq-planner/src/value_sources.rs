@@ -94,6 +94,10 @@ pub(crate) fn find_literal_rows(
         // An expression may fail for a row that a filter removes.
         Some(values.iter().map(|value| evaluate_to_array(value.as_ref()?, &batch).ok()).collect_vec())
     };
-    let candidates = list_value_sources(plan, expressions).into_iter().filter_map(evaluate_on_leaf);
+    let (readers, leaves): (Vec<_>, Vec<_>) =
+        list_value_sources(plan, expressions).into_iter().partition(|(leaf, _)| leaf.is::<MaterializedCteScanExec>());
+    // Tables that each read the previous one twice would take exponential time if both readers were followed.
+    let reader = readers.into_iter().rev().max_by_key(|(_, values)| values.iter().flatten().count());
+    let candidates = leaves.into_iter().chain(reader).filter_map(evaluate_on_leaf);
     candidates.max_by_key(|columns| columns.iter().flatten().count()).unwrap_or_else(|| vec![None; expressions.len()])
 }
