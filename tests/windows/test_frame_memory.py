@@ -42,6 +42,27 @@ def test_large_frame_that_fits_is_evaluated(small_workers, call, repeat_count, r
     small_workers.check_query(f"SELECT {totals} FROM (SELECT body, {call} AS x FROM ({rows}))", worker_count=1)
 
 
+@pytest.mark.parametrize(
+    "window",
+    [
+        "ts RANGE 100000 PRECEDING",
+        "ts DESC NULLS FIRST RANGE BETWEEN 9000 PRECEDING AND 20000 FOLLOWING",
+        "ts RANGE BETWEEN 5000 FOLLOWING AND 30000 FOLLOWING",
+        "i ROWS BETWEEN 50000 PRECEDING AND 20000 PRECEDING",
+        "if(i < 600000, 100 * i, 60000000 + i) RANGE 700000 PRECEDING",
+    ],
+    ids=["preceding", "descending", "following", "rows", "frame_grows_beyond_a_part"],
+)
+def test_sliding_sums_over_a_partition_beyond_memory_equal_reference(small_workers, window):
+    rows = """SELECT i, if(i % 5000 = 0, NULL, i // 3) AS ts, nullif(i % 1009, 7)::INT AS size,
+                     (i % 997)::DECIMAL(12, 4) AS price FROM range(1500000) r(i)"""
+    frames = f"""SELECT i, sum(price * size) OVER w AS value, count(size) OVER w AS trade_count,
+                        max(i * 7919 % 1000003) FILTER (size > 9) OVER w AS maximum
+                 FROM ({rows}) WINDOW w AS (ORDER BY {window})"""
+    totals = "count(*) AS row_count, sum(value) AS value, sum(trade_count) AS trade_count, sum(maximum) AS maximum"
+    small_workers.check_query(f"SELECT i // 10000 AS block, {totals} FROM ({frames}) GROUP BY ALL", worker_count=1)
+
+
 def test_floating_point_sum_over_millions_of_rows_is_evaluated(small_workers):
     rows = "SELECT sum(i::DOUBLE) OVER (ORDER BY i RANGE 2200000 PRECEDING) AS x FROM range(3000000) r(i)"
     result = small_workers.cloud.run_query(f"SELECT max(x) FROM ({rows})", worker_count=1)

@@ -35,7 +35,7 @@ use crate::spill::get_memory_share;
 use crate::{fits_in_i64, get_slice_memory_size};
 
 /// What even the smallest worker has outside its memory pool.
-const MIN_COLLECTED_BYTES: usize = 16 << 20;
+pub(super) const MIN_COLLECTED_BYTES: usize = 16 << 20;
 /// The share of the pool's size for the values that `lag` or `lead` skips. Each batch copies them twice.
 const NEIGHBOR_MEMORY_DIVISOR: usize = 5;
 /// Each step copies and scans the retained rows. It adds at least their size divided by this, so the total time is linear.
@@ -148,7 +148,7 @@ async fn collect_partition(
 }
 
 /// False if DataFusion evaluates a long frame of `window`, with a scalar and a state for each row.
-fn has_kernel(window: &dyn WindowExpr) -> bool {
+pub(super) fn has_kernel(window: &dyn WindowExpr) -> bool {
     match WindowCall::parse(window) {
         Some(WindowCall::Aggregate { aggregate, .. }) => match AggregateId::identify_function(aggregate.fun()) {
             Some(AggregateId::Min | AggregateId::Max) => fits_in_i64(aggregate.field().data_type()),
@@ -204,7 +204,7 @@ fn evaluate_shifted_rows(
     Ok(concat(&[&default.to_array_of_size(leading_count)?, &values, &default.to_array_of_size(trailing_count)?])?)
 }
 
-fn get_windows(node: &Plan) -> &[Arc<dyn WindowExpr>] {
+pub(super) fn get_windows(node: &Plan) -> &[Arc<dyn WindowExpr>] {
     get_window_expressions(node).expect("is_supported checked the type")
 }
 
@@ -415,12 +415,17 @@ impl Evaluator {
         self.rows = copy_batch_suffix(&rows, pruned_count)?;
         self.emitted_row_count = emitted_count - pruned_count;
         let output = RecordBatch::try_new(Arc::clone(&self.output_schema), columns)?;
-        let batch_size = self.context.session_config().batch_size();
-        if row_count * 3 / 2 >= rows.num_rows() {
-            return Ok(split_into_batches(output, batch_size));
-        }
-        // A slice keeps all of `rows` alive, but an operator that buffers it reserves only the slice's size.
-        let batch_size = limit_taken_rows(&output, batch_size)?;
-        Ok(split_into_batches(output, batch_size).map(|batch| copy_batch(batch?)).boxed())
+        split_output(output, rows.num_rows(), &self.context)
     }
+}
+
+/// Returns `output`, which is a slice of `source_row_count` rows, in batches.
+pub(super) fn split_output(output: RecordBatch, source_row_count: usize, context: &TaskContext) -> Result<BatchStream> {
+    let batch_size = context.session_config().batch_size();
+    if output.num_rows() * 3 / 2 >= source_row_count {
+        return Ok(split_into_batches(output, batch_size));
+    }
+    // A slice keeps all source rows alive, but an operator that buffers it reserves only the slice's size.
+    let batch_size = limit_taken_rows(&output, batch_size)?;
+    Ok(split_into_batches(output, batch_size).map(|batch| copy_batch(batch?)).boxed())
 }

@@ -11,6 +11,7 @@ mod frames;
 mod kernels;
 mod large_partition;
 mod offset_past_nulls;
+mod overlapping_parts;
 mod partitions;
 mod range_overflow;
 mod reversed_frames;
@@ -41,6 +42,7 @@ pub use top_rows::KeepTopRows;
 
 use self::frames::FrameCache;
 use self::large_partition::compute_large_partition;
+use self::overlapping_parts::{can_compute_in_parts, compute_in_parts};
 use self::partitions::{
     Chunk, Division, KeyedBatch, KeyedBatchStream, PART_ROW_COUNT, Partitions, find_partition_starts, read_partitions,
 };
@@ -114,6 +116,9 @@ fn compute_framed_batches(node: Plan, context: Arc<TaskContext>) -> KeyedBatchSt
             let starts = partitions.ranges[usize::from(partitions.is_continued)..].iter().map(|range| range.start);
             let batch = KeyedBatch { rows, starts: starts.collect(), is_closed: partitions.is_closed };
             Result::<_>::Ok(stream::iter((batch.rows.num_rows() > 0).then_some(Ok(batch))).boxed())
+        }
+        Chunk::TooLarge(batches) if can_compute_in_parts(&node) => {
+            Ok(find_partition_starts(compute_in_parts(Arc::clone(&node), batches, Arc::clone(&context)), Vec::new()))
         }
         Chunk::TooLarge(batches) => {
             let batches = compute_large_partition(Arc::clone(&node), batches, Arc::clone(&context));

@@ -212,6 +212,13 @@ async fn long_frames_beyond_the_memory_limit_read_each_row_a_bounded_number_of_t
 
         let reads_per_row = read_count.swap(0, Ordering::Relaxed) / ROW_COUNT;
         assert!((2..24).contains(&reads_per_row), "reads_per_row={reads_per_row}, {sql}");
+
+        // Only bounded frames remain, which the kernels evaluate in long steps.
+        let sql = sql.replace(" IGNORE NULLS", "");
+        assert!(matches_beyond_memory_limit(&context, &sql).await?, "{sql}");
+
+        let reads_per_row = read_count.swap(0, Ordering::Relaxed) / ROW_COUNT;
+        assert!((2..5).contains(&reads_per_row), "reads_per_row={reads_per_row}, {sql}");
     }
     Ok(())
 }

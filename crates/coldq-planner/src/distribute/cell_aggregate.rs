@@ -181,6 +181,7 @@ impl Distributor {
             let is_divisible =
                 has_many_times && (has_small_groups || columns.time.data_type(&input.schema())?.is_temporal());
             let Some(scan) = CellScan::detect_computed_time(input, &columns)? else { continue };
+            let scan = scan.narrow_key_bounds()?;
             let is_sorted_by_whole_key =
                 scan.extents.is_sorted_by_key && scan.scan_columns.key.iter().flat_map(collect_columns).count() == 1;
             if !(is_divisible || has_known_sizes)

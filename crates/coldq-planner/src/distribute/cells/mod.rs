@@ -16,6 +16,9 @@ use datafusion::arrow::array::{Array, AsArray, make_comparator};
 use datafusion::arrow::compute::{SortOptions, cast};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::error::Result;
+use datafusion::logical_expr::Operator as BinaryOperator;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::union::UnionExec;
@@ -189,6 +192,25 @@ impl CellScan {
             .is_some_and(|index| has_file_splits(scan, index) && are_periods_consecutive(&extents.time_bounds));
         let scan_columns = CellColumns { key, time };
         Ok(Some(Self { source, scan_columns, shift, extents, has_page_pruning }))
+    }
+
+    /// If the scan's filter has `key = constant`, makes that the bounds of the key, so that cells are cut only by time.
+    pub fn narrow_key_bounds(mut self) -> Result<Self> {
+        let key = self.scan_columns.key.as_ref().and_then(|key| key.downcast_ref::<Column>());
+        let (Some(key), Some(filter)) = (key, self.source.table.scan.get_filter()) else { return Ok(self) };
+        let find_constant = |conjunct: &Expression| {
+            let equality = conjunct.downcast_ref::<BinaryExpr>().filter(|binary| *binary.op() == BinaryOperator::Eq)?;
+            let constant = equality.right().downcast_ref::<Literal>()?.value();
+            (equality.left().downcast_ref::<Column>()?.name() == key.name()).then(|| constant.clone())
+        };
+        if let Some(constant) = split_conjunction(&filter).into_iter().find_map(find_constant)
+            && let Some(bounds) = &mut self.extents.key_bounds
+            && *bounds.0.data_type() == constant.data_type()
+        {
+            let keys = constant.to_array_of_size(bounds.0.len())?;
+            *bounds = (Arc::clone(&keys), keys);
+        }
+        Ok(self)
     }
 
     pub fn get_row_count(&self) -> f64 {
