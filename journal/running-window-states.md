@@ -60,6 +60,29 @@ Moments, quantiles and long `ROWS` frames still defer their rows.
 
 That is 580 ns a row, five times a short frame: a task sorts and evaluates about three cells.
 
+## A long frame of one symbol in one task
+
+`long_span/trailing_vwap_deviation` took 31 s on real machines. One of nine cells had all rows, and used 23.6 CPU s. The stage decoded 8.2 million rows.
+The first guess was a quadratic sum. It was wrong: the sliding accumulators take amortized constant time. There were two causes.
+
+**A partition beyond the memory budget had no kernels.** DataFusion evaluated it row by row, through scalars and a 128-bit key. The cost was linear, but
+rose 14 times a row at that limit. If all functions have kernels and bounded frames, the kernels now run on overlapping parts. Each part adds twice
+the rows that it retains, if memory allows, so a row is evaluated about 1.5 times.
+
+| Rows in the partition | Before | After |
+|---|---|---|
+| 6.2 million, within the budget | 1.7 | the same code |
+| 10.9 million | 41.4 | 2.5, 2.4, 2.3 |
+
+These are `usage.cpu_seconds` of `coldq query --workers 1` under `zero-latency`, with release builds on the shared machine. The query had a range of symbols and no
+`PARTITION BY`, so the second change has no effect on it. The data was 63 synthetic days of a million trades. Before is one run of a build from shortly before 7d4bc1aa, and the runs
+were not alternated. The answers are equal. Frames that nearly fill half the memory pool, and functions without a kernel, still take about 4 µs a row.
+
+**Cells were cut by a symbol that the filter had fixed.** The estimate for `symbol = 'X'` was so low that the aggregate above the window seemed to have small groups. It
+put the window in ranges of symbols, which looked balanced because every row group spans many. `narrow_key_bounds` now makes the constant the key's
+bounds, so those ranges are rejected and the window's cells are cut by time. `tests/windows/test_filtered_symbol_cells.py` had the same nine cells with one busy task.
+The time that this change gains was not measured. Joins, `IN` lists and ranges of symbols still use the row groups' bounds.
+
 ## Last measurement
 
 At 3659f68b, on the first data and under a load of over 100, the plain join took 1.6 / 3.0 CPU s, the `CASE` form 8.7 / 12.2 and `max_of_latest` 7.3 / 11.6.
