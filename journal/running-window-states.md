@@ -81,7 +81,8 @@ were not alternated. The answers are equal. Frames that nearly fill half the mem
 **Cells were cut by a symbol that the filter had fixed.** The estimate for `symbol = 'X'` was so low that the aggregate above the window seemed to have small groups. It
 put the window in ranges of symbols, which looked balanced because every row group spans many. `narrow_key_bounds` now makes the constant the key's
 bounds, so those ranges are rejected and the window's cells are cut by time. `tests/windows/test_filtered_symbol_cells.py` had the same nine cells with one busy task.
-The time that this change gains was not measured. Joins, `IN` lists and ranges of symbols still use the row groups' bounds.
+The time that this change gains was not measured. Joins, `IN` lists and ranges of symbols still use the row groups' bounds. So do a window's own cells: narrowing
+those too raised the estimated exchange of `top_symbol_order_imbalance` from 0.2 to 11 GB, probably because every estimated key then counts in every cell.
 
 ## Last measurement
 

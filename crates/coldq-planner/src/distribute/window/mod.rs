@@ -185,7 +185,6 @@ impl Distributor {
             choose_cell_key(&source.table, windows.keys).map(|index| Arc::clone(&windows.keys[index]));
         let columns = CellColumns { key, time: Arc::clone(time) };
         let Some(scan) = CellScan::detect_computed_time(child, &columns)? else { return Ok(None) };
-        let scan = scan.narrow_key_bounds()?;
         if scan.is_scattered(task_count)? {
             return Ok(None);
         }
