@@ -76,7 +76,8 @@ the rows that it retains, if memory allows, so a row is evaluated about 1.5 time
 
 These are `usage.cpu_seconds` of `coldq query --workers 1` under `zero-latency`, with release builds on the shared machine. The query had a range of symbols and no
 `PARTITION BY`, so the second change has no effect on it. The data was 63 synthetic days of a million trades. Before is one run of a build from shortly before 7d4bc1aa, and the runs
-were not alternated. The answers are equal. Frames that nearly fill half the memory pool, and functions without a kernel, still take about 4 µs a row.
+were not alternated. The answers are equal. Frames that nearly fill half the memory pool, functions without a kernel and rows with nested columns still take about 4 µs a row.
+The first version included nested columns, and a frame of 130 MB of them then exceeded a worker of 256 MB (`test_nested_window_values.py`). Which allocation did that was not found.
 
 **Cells were cut by a symbol that the filter had fixed.** The estimate for `symbol = 'X'` was so low that the aggregate above the window seemed to have small groups. It
 put the window in ranges of symbols, which looked balanced because every row group spans many. `narrow_key_bounds` now makes the constant the key's

@@ -30,9 +30,13 @@ const MAX_RETAINED_ROWS_PER_NEW_ROW: usize = 8;
 /// The share of the pool's size for a part. The pool may be full, so that memory is outside it.
 const PART_MEMORY_DIVISOR: usize = 2;
 
-/// True if every function of the window node `node` has a kernel and a bounded frame.
+/// True if every function of the window node `node` has a kernel and a bounded frame, and no column is nested. With
+/// nested strings, a frame that only just fits exceeds memory if parts were evaluated first.
 pub(super) fn can_compute_in_parts(node: &Plan) -> bool {
     let schema = node.children()[0].schema();
+    if schema.fields().iter().any(|field| field.data_type().is_nested()) {
+        return false;
+    }
     get_windows(node).iter().map(AsRef::as_ref).all(|window| {
         WindowCall::parse(window).is_some() && has_kernel(window) && FrameExtent::find(window, &schema).is_some()
     })
