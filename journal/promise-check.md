@@ -399,3 +399,29 @@ kept at a load of 110 to 450:
 
 All 41 failures were explicit timeouts at 60 s, and 39 were long queries on one to three workers. The load may explain those, but b02f623c passed the first two profiles on a loaded machine, and no run had idle cores.
 The other two, at 5809f554, are unexplained. In one, a join of 8 CPU seconds stayed at 57 of 58 tasks until its deadline, during a launcher's restart and another's partition.
+
+### The join that stayed at 57 of 58 tasks
+
+**The cause is not established.** The logs have no line of this query, and its statistics have no timeline. What follows is from those statistics, its error and the code; nothing was reproduced.
+
+| Seconds from its start | Event |
+|---|---|
+| -4 | Store node 0 is killed |
+| 10 | Launcher node 0 is killed |
+| 19 to 31 | Launcher node 1 is partitioned. The last launch error is "launcher node 1 was lost while it ran the worker" |
+| 42.3 | A task of stage 0 finishes, the last to do so. The decision for the relays follows after 38 ms |
+| 42.6 to 47.4 | 14 of 18 tasks of each of two relay stages run |
+| 55 | The timeout is committed |
+
+The 57 tasks took 5.4 s on average and 9.1 s at most, although the whole query used 7.8 CPU seconds. So they mostly waited, and the attempt that finished at 42.3 s began after 33 s.
+At least two tasks were therefore recovered late, and the relays waited for the last one for 12 s, not for 55.
+No throttled request is reported, and 58 tasks fit one wave. The query made 90 invocations of the 337 that its bound allows, but one kind of permit may have been used up.
+
+The likeliest explanation is that slow requests postponed the verdict on workers that the two launcher faults had killed:
+
+- A parent and a consumer both add `compute_congestion_margin` to each timeout: five times what the slowest recent read took beyond 0.4 s. One read of 3 s adds 13 s, and there is no upper limit.
+- A parent multiplies that by eight if over an eighth of its children are late, and each launcher ran about a third of the workers. `CERTAIN_SILENCE` does not shorten this: it waives the permit, but needs the verdict first.
+- A consumer runs a late task whose owner looks healthy only if such tasks typically take at most 0.6 s.
+
+Those margins exist in 75e2dba too. Division is not ruled out: a worker that waits for a lost helper keeps a healthy lease.
+To tell the two apart, repeat these faults with `RUST_LOG=coldq_runtime=debug`, or simulate reads of 3 s with the loss of a third of the workers.
