@@ -124,9 +124,9 @@ impl Connection {
 
     /// Reads the new footers on workers and commits the next dataset version.
     ///
-    /// `timeout` covers the whole call. Without it, each query has its own timeout, so that tables of any size can be added.
-    pub async fn add_tables(&self, selection: &TableSelection, timeout: Option<Duration>) -> Result<AddedTables> {
-        let (deadline, timeout) = (timeout.map(Deadline::from_timeout), timeout.unwrap_or(INDEXING_QUERY_TIMEOUT));
+    /// `deadline` covers the whole call. Without it, each query has its own timeout, so that tables of any size can be added.
+    pub async fn add_tables(&self, selection: &TableSelection, deadline: Option<Deadline>) -> Result<AddedTables> {
+        let timeout = deadline.as_ref().map_or(INDEXING_QUERY_TIMEOUT, |deadline| deadline.timeout);
         let description = match selection {
             TableSelection::Sources(sources) => {
                 format!("-- table add {}", sources.iter().map(|source| &source.name).join(" "))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use coldq_aws::Cloud;
-use coldq_catalog::{TableSelection, TableSource};
+use coldq_catalog::{Deadline, TableSelection, TableSource};
 use coldq_client::{Connection, QueryOptions, Session, format_bytes, format_count};
 use coldq_cloud::{CloudOptions, RunningCloud, UpArgs, start_local_cloud};
 use coldq_generate::{Destination, GenerateOptions, generate_ticks};
@@ -84,7 +84,9 @@ async fn load_ticks(cloud: &RunningCloud, quotes_per_day: u64) -> Result<Connect
     let (row_count, byte_count) = (summary.written_row_count, summary.written_byte_count);
     eprintln!("Generated {} ({} of Parquet)", format_count(row_count, "row"), format_bytes(byte_count));
 
-    let added = connection.add_tables(&TableSelection::Sources(sources.into()), Some(INDEXING_TIMEOUT)).await?;
+    let added = connection
+        .add_tables(&TableSelection::Sources(sources.into()), Some(Deadline::from_timeout(INDEXING_TIMEOUT)))
+        .await?;
     eprintln!("Indexed quotes, trades and symbols as dataset version {}", added.version_number);
     Ok(connection)
 }

@@ -6,8 +6,8 @@ use anyhow::{Context, anyhow, ensure};
 use arrow::datatypes::DataType;
 use clap::{Args, Subcommand};
 use coldq_catalog::{
-    AddedTables, Catalog, MissingFiles, RefreshChoices, SnapshotSelection, TableRecord, TableSelection, TableSource,
-    remove_tables,
+    AddedTables, Catalog, Deadline, MissingFiles, RefreshChoices, SnapshotSelection, TableRecord, TableSelection,
+    TableSource, remove_tables,
 };
 use coldq_client::{Connection, format_bytes, format_count, order_materialized_views};
 use coldq_functions::types::{format_type, parse_type};
@@ -115,7 +115,8 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     match args.command {
         TableCommand::Add { tables, has_plain_files, options } => {
             let selection = TableSelection::Sources(parse_sources(&tables, has_plain_files, &options)?);
-            let added = connection.add_tables(&selection, options.timeout).await.context("cannot add tables")?;
+            let deadline = options.timeout.map(Deadline::from_timeout);
+            let added = connection.add_tables(&selection, deadline).await.context("cannot add tables")?;
             print_added_tables(&added);
             terminal::print_version(added.version_number);
         }
@@ -165,14 +166,19 @@ async fn run_refresh_command(
     limits: &ViewCostLimits,
 ) -> anyhow::Result<()> {
     let (start_time, selects_all) = (Instant::now(), names.is_empty());
-    let mut view_names = order_materialized_views(&connection.get_catalog().load_version(None).await?);
+    let deadline = options.timeout.map(Deadline::from_timeout);
+    let catalog = match &deadline {
+        Some(deadline) => connection.get_catalog().with_deadline(deadline.clone()),
+        None => connection.get_catalog(),
+    };
+    let mut view_names = order_materialized_views(&catalog.load_version(None).await.context("cannot refresh tables")?);
     view_names.retain(|view_name| selects_all || names.iter().any(|name| name.eq_ignore_ascii_case(view_name)));
     names.retain(|name| !view_names.contains(&name.to_ascii_lowercase()));
     let (choices, mut version_number, mut failures, mut table_count) =
         (options.get_choices(names.len())?, None, Vec::new(), 0);
     if selects_all || !names.is_empty() {
         let selection = TableSelection::Refresh { names, snapshot_id: options.snapshot_id, choices };
-        let added = connection.add_tables(&selection, options.timeout).await.context("cannot refresh tables")?;
+        let added = connection.add_tables(&selection, deadline).await.context("cannot refresh tables")?;
         if !added.tables.is_empty() || added.failures.is_empty() {
             print_added_tables(&added);
             version_number = Some(added.version_number);
