@@ -4,6 +4,7 @@ import io
 import json
 import re
 import signal
+import time
 
 import duckdb
 import pyarrow as pa
@@ -11,6 +12,8 @@ import pytest
 from pyarrow import parquet
 
 from harness.process import get_binary_path
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
 
 # Constant folding computes 10^12 cells of the distance matrix, which takes many minutes.
 SLOW_PLANNING_SQL = "SELECT levenshtein(repeat('ab', 500000), repeat('ba', 500000))"
@@ -109,3 +112,15 @@ def test_failed_query_has_statistics_and_a_timeline(tables, endless_sql, tmp_pat
     if not is_timeout and "recorded no timeline" in process.stderr:
         pytest.xfail("known issue: a query that fails before it reports an attempt has no timeline")
     assert statistics["query_id"] in (tmp_path / "timeline.html").read_text()
+
+
+def test_timeout_that_slow_reads_bring_forward_has_a_timeline(tables, endless_sql, tmp_path):
+    def delay_outcome_read(request, _):
+        if request.method == "GET" and "/outcomes/" in request.path:
+            time.sleep(0.45)
+        return forward_request(request)
+
+    arguments = ["query", endless_sql, "--timeout", "6s", "--timeline", tmp_path / "timeline.html"]
+    process = run_proxied_command(tables, delay_outcome_read, *arguments)
+    assert "did not finish within" in process.stderr
+    assert (tmp_path / "timeline.html").exists(), process.stderr

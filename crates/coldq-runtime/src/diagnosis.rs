@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::commit_object::{Slots, decode_summaries, get_summaries_end};
 use crate::heartbeat::{Heartbeat, HeartbeatBody};
+use crate::outcome::compute_max_commit_ms;
 use crate::plan::{StagePlan, TaskId};
 use crate::query::Query;
 use crate::report::Report;
@@ -72,6 +73,11 @@ async fn watch_until_timeout(query: &Query, findings: &mut Findings) {
     let get_remaining_time = || query.platform.get_time_until(plan.get_timeout_unix_ms());
     let duration = Duration::from_millis(plan.get_timeout_unix_ms().saturating_sub(plan.started_unix_ms));
     let mut lead_time = MAX_LEAD_TIME.min(duration / 4);
+    if plan.records_timeline {
+        // One slow read can make the timeout due this much earlier, and the timeline needs a listing from before then.
+        let max_commit_ms = compute_max_commit_ms(plan.deadline_unix_ms - plan.started_unix_ms);
+        lead_time = lead_time.max(Duration::from_millis(max_commit_ms) + DIAGNOSIS_TIMEOUT * 2);
+    }
     loop {
         let is_last = lead_time < DIAGNOSIS_TIMEOUT * 2;
         sleep(get_remaining_time().saturating_sub(if is_last { DIAGNOSIS_TIMEOUT } else { lead_time })).await;

@@ -23,7 +23,7 @@ const COMMIT_LATENCY_FACTOR: u32 = 6;
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the most that a slow store can take from a timeout of `timeout_ms`, for the commit of that timeout.
-fn compute_max_commit_ms(timeout_ms: u64) -> u64 {
+pub(crate) fn compute_max_commit_ms(timeout_ms: u64) -> u64 {
     (2000 + timeout_ms / 20).min(timeout_ms)
 }
 
