@@ -5,6 +5,7 @@ import re
 import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import pytest
 
@@ -17,8 +18,11 @@ from harness.proxy import forward_request, start_proxy
 
 ROW_COUNT = 1_800_000
 DRAWS = ", ".join(f"random() AS x{index}" for index in range(9))
-# Its sort is planned in one task, and exceeds one worker's disk.
-QUERY = f"SELECT 600 * i + j AS id, {DRAWS} FROM range({ROW_COUNT // 600}) a(i), range(600) b(j)"
+GRID = f"SELECT 600 * i + j AS id, {DRAWS} FROM range({ROW_COUNT // 600}) a(i), range(600) b(j)"
+# The filter keeps all rows but lowers their estimate. So the sort is planned in one task, and exceeds its disk.
+QUERY = f"{GRID} WHERE (i + j) // 9999 = 0"
+# No stage gets a second task, so a rerun exceeds the disk too.
+SINGLE_TASK_COST_MODEL = json.dumps({"max_task_count": 1})
 UNORDERED_SETTING = "SET preserve_insertion_order = false;"
 PIVOT = "PIVOT (SELECT i % 3 AS k, i FROM range(9) r(i)) ON k USING sum(i)"
 
@@ -35,6 +39,11 @@ def small_workers(tmp_path_factory):
 def small_cloud(small_workers):
     """Has its own catalog and history."""
     return small_workers.with_catalog(uuid.uuid4().hex)
+
+
+@pytest.fixture
+def single_task_cloud(small_cloud):
+    return replace(small_cloud, variables={**small_cloud.variables, "COLDQ_COST_MODEL": SINGLE_TASK_COST_MODEL})
 
 
 def connect(coldq, cloud, **settings):
@@ -79,26 +88,33 @@ def assert_cost_of_all_queries(cloud, reported_dollars, query_count):
     [("CREATE TABLE grid AS {query}", "grid"), ("COPY ({query}) TO '{url}'", "'{url}/*.parquet'")],
     ids=["create", "copy"],
 )
-def test_write_that_cannot_be_sorted_fails_and_names_the_setting(small_cloud, tmp_path, statement, source):
-    url = f"s3://{small_cloud.bucket}/{uuid.uuid4().hex}"
+def test_write_that_cannot_be_sorted_fails_and_names_the_setting(single_task_cloud, tmp_path, statement, source):
+    url = f"s3://{single_task_cloud.bucket}/{uuid.uuid4().hex}"
     statement, source = statement.format(query=QUERY, url=url), source.format(url=url)
     arguments = ["query", "--timeout", "300s", "--workers", "1", "--stats", tmp_path / "stats.json"]
 
-    process = small_cloud.run_command(*arguments, statement, check=False)
+    process = single_task_cloud.run_command(*arguments, statement, check=False)
 
     assert process.returncode != 0
     assert "Resources exhausted" in process.stderr and UNORDERED_SETTING in process.stderr
-    assert_cost_of_all_queries(small_cloud, json.loads((tmp_path / "stats.json").read_text())["cost_dollars"], 2)
-    assert [entry["status"] for entry in read_history(small_cloud)] == ["failed", "failed"]
-    assert small_cloud.run_command("query", f"FROM {source}", check=False).returncode != 0
+    assert_cost_of_all_queries(single_task_cloud, json.loads((tmp_path / "stats.json").read_text())["cost_dollars"], 2)
+    assert [entry["status"] for entry in read_history(single_task_cloud)] == ["failed", "failed"]
+    assert single_task_cloud.run_command("query", f"FROM {source}", check=False).returncode != 0
 
-    small_cloud.run_command(*arguments, UNORDERED_SETTING + statement)
+    single_task_cloud.run_command(*arguments, UNORDERED_SETTING + statement)
 
-    table = small_cloud.run_query(f"SELECT count(*), count(DISTINCT id) FROM {source}").table
+    table = single_task_cloud.run_query(f"SELECT count(*), count(DISTINCT id) FROM {source}").table
     assert [column[0].as_py() for column in table.columns] == [ROW_COUNT, ROW_COUNT]
 
 
-def test_setting_lasts_for_a_python_connection(coldq, small_cloud):
+def test_write_whose_sort_exceeds_the_disks_of_all_allowed_workers_finishes(small_cloud):
+    sql = f"CREATE TABLE grid AS SELECT 300000 * i + j AS id, {DRAWS} FROM range(6) a(i), range(300000) b(j)"
+    small_cloud.run_command("query", "--timeout", "300s", "--workers", "1", sql)
+    assert small_cloud.run_query("SELECT count(*) FROM grid WHERE id = rowid").table[0].to_pylist() == [ROW_COUNT]
+
+
+def test_setting_lasts_for_a_python_connection(coldq, small_cloud, monkeypatch):
+    monkeypatch.setenv("COLDQ_COST_MODEL", SINGLE_TASK_COST_MODEL)
     connection = connect(coldq, small_cloud, workers=1)
     connection.sql(UNORDERED_SETTING)
     assert connection.sql(f"CREATE TEMP TABLE grid AS {QUERY}").row_count == ROW_COUNT
@@ -228,11 +244,11 @@ def test_sort_divides_a_periodic_key_among_its_workers(small_cloud, setting, per
     assert table[0].to_pylist() == [ROW_COUNT // period] * period
 
 
-def test_unordered_write_does_not_repeat_the_same_plan(small_cloud):
+def test_unordered_write_does_not_repeat_the_same_plan(single_task_cloud):
     sql = f"{UNORDERED_SETTING} CREATE TABLE grid AS {QUERY} ORDER BY id"
-    process = small_cloud.run_command("query", "--timeout", "300s", "--workers", "1", sql, check=False)
+    process = single_task_cloud.run_command("query", "--timeout", "300s", "--workers", "1", sql, check=False)
     assert "Resources exhausted" in process.stderr and UNORDERED_SETTING not in process.stderr
-    assert [entry["status"] for entry in read_history(small_cloud)] == ["failed"]
+    assert [entry["status"] for entry in read_history(single_task_cloud)] == ["failed"]
 
 
 def assert_write_is_cancelled(cloud, exit_code, query_count):
