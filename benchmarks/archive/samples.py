@@ -1,6 +1,7 @@
 """Checks a result that is too costly to recompute, on a seeded sample of its days and symbols."""
 
 import re
+import shutil
 from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import date
@@ -13,7 +14,7 @@ from pyarrow import compute
 from benchmarks.queries import Query
 from benchmarks.workload import Workload
 from harness.comparison import assert_tables_equal
-from harness.dataset import generate_ticks
+from harness.dataset import TICK_TABLE_NAMES, generate_ticks
 from harness.reference import Reference, find_ordered_columns
 
 SAMPLE_COLUMNS_PATTERN = re.compile(r"^-- sample by: (date|symbol|date, symbol)$", re.MULTILINE)
@@ -24,8 +25,7 @@ MAX_DAILY_QUOTE_COUNT = 200_000
 
 @dataclass(frozen=True)
 class Sample:
-    days: list[date] | None
-    """`None` selects all."""
+    days: list[date]
     shard_index: int
     shard_count: int
     """Of the symbols, as in `coldq generate --symbol-shard`."""
@@ -51,26 +51,32 @@ def draw_sample(query: Query, result: pa.Table, workload: Workload, shard_count:
     shard_index = workload.tickers.index(row["symbol"])
     if "date" not in columns:
         shard_count = max(shard_count, workload.quotes_per_day // MAX_DAILY_QUOTE_COUNT)
-        return Sample(None, shard_index % shard_count, shard_count)
+        first_day = min(map(date.fromisoformat, re.findall(r"DATE '([\d-]+)'", query.sql)), default=days[0])
+        return Sample([day for day in days if day >= first_day], shard_index % shard_count, shard_count)
     days = days[days.index(compute.min(result["date"]).as_py()) :]
     sampled_days = {row["date"], *generator.choices(days, k=SAMPLED_DAY_COUNT - 1)}
     return Sample(sorted(sampled_days), shard_index % shard_count, shard_count)
 
 
-def generate_sample(sample: Sample, workload: Workload, directory: Path) -> Mapping[str, Path]:
-    """Reuses the files of an equal sample under `directory`."""
-    shard = f"{sample.shard_index}/{sample.shard_count}"
-    directory /= "_".join(map(str, [workload.name, sample.shard_index, sample.shard_count, *(sample.days or [])]))
-    for part in [workload] if sample.days is None else map(workload.select_day, sample.days):
-        for arguments in part.list_generate_arguments("sorted"):
-            table_directories = generate_ticks(directory, *arguments, "--symbol-shard", shard)
-    return table_directories
+def generate_sample(sample: Sample, workload: Workload, directory: Path, sql: str) -> Mapping[str, Path]:
+    """Keeps the quotes only if `sql` may read them: those of an active symbol's quarter have 15 GB."""
+    table_names = [name for name in TICK_TABLE_NAMES if name != "quotes" or name in sql]
+
+    for day in sample.days:
+        [arguments] = workload.select_day(day).list_generate_arguments("sorted")
+        generate_ticks(directory, *arguments, "--symbol-shard", f"{sample.shard_index}/{sample.shard_count}")
+        if "quotes" not in table_names and sample.shard_count > 1:
+            shutil.rmtree(directory / "quotes", ignore_errors=True)
+    return {name: directory / name for name in table_names}
 
 
 def check_sample(query: Query, result: pa.Table, workload: Workload, shard_count: int, directory: Path) -> None:
-    """Generates a sample's ticks under `directory`, and raises `AssertionError` unless DuckDB agrees on them."""
+    """Raises `AssertionError` unless DuckDB agrees on a sample's ticks. Whole days stay under `directory`."""
     sample = draw_sample(query, result, workload, shard_count)
-    expected = Reference(generate_sample(sample, workload, directory)).run_query(query.sql)
+    directory /= f"{workload.name}_{sample.shard_index}_{sample.shard_count}_{sample.days[0]}"
+    expected = Reference(generate_sample(sample, workload, directory, query.sql)).run_query(query.sql)
+    if sample.shard_count > 1:
+        shutil.rmtree(directory)
     values = {"date": sample.days, "symbol": workload.tickers[sample.shard_index :: sample.shard_count]}
     for column in list_sample_columns(query):
         result, expected = (
