@@ -59,7 +59,7 @@ def test_conflict_of_one_part_does_not_discard_the_others(table):
         table.refresh_files()
 
     process = optimize_with_shared_commit(table, forward_request, replace_day)
-    assert process.returncode == 1, process.stderr
+    assert process.returncode == 1 and f"the table keeps {DAY_COUNT - 1} finished steps" in process.stderr
     assert "after 1 step" in table.optimize_files().stderr
     assert table.run_sql("SELECT id FROM t ORDER BY rowid") == SORTED_IDS
 

@@ -92,6 +92,10 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
         true => optimizer.visit_steps(print_estimate, async |()| Ok(())).await,
         false => optimizer.visit_steps(write_step, commit_step).await,
     };
+    let step_count = match step_count {
+        Ok(count) => optimizer.check_conflicts().await.map(|()| count).map_err(anyhow::Error::from),
+        Err(error) => Err(error),
+    };
     // The error describes only its own step.
     let step_count = step_count.map_err(|error| match committed_count.get() {
         0 => error,
@@ -99,7 +103,6 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
             error.context(format!("the table keeps {}, but another step failed", format_count(count, "finished step")))
         }
     })?;
-    optimizer.check_conflicts().await?;
     let (estimated_dollars, mut committed_version) = (estimated_dollars.get(), committed_version.get());
     if committed_version.is_none() && !args.dry_run {
         committed_version = Some(optimizer.store_order().await?);
