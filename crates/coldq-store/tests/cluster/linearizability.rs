@@ -83,12 +83,22 @@ async fn check_under_fault(fault: Fault, seed: u64) -> Result<Report> {
     Ok(check_history(&history))
 }
 
+/// Every history must pass the check, and one of each seed must contain a failed request.
 async fn assert_linearizable(fault: Fault) -> Result<()> {
+    // The gateways bypass a partial partition, so it fails only about three writes, and sometimes none.
+    let max_history_count = if matches!(fault, Fault::PartialPartition) { 4 } else { 1 };
     for seed in 0..get_seed_count()? {
-        let report = check_under_fault(fault, seed).await?;
-        println!("fault={fault:?}, seed={seed}: {report:?}");
-        ensure!(report.is_passed(), "the history of seed={seed} failed the check");
-        ensure!(report.failed_request_count > 0, "the faults of seed={seed} failed no request");
+        let mut has_failed_request = false;
+        for _ in 0..max_history_count {
+            let report = check_under_fault(fault, seed).await?;
+            println!("fault={fault:?}, seed={seed}: {report:?}");
+            ensure!(report.is_passed(), "the history of seed={seed} failed the check");
+            has_failed_request = report.failed_request_count > 0;
+            if has_failed_request {
+                break;
+            }
+        }
+        ensure!(has_failed_request, "the faults of seed={seed} failed no request");
     }
     Ok(())
 }
