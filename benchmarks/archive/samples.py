@@ -74,7 +74,9 @@ def check_sample(query: Query, result: pa.Table, workload: Workload, shard_count
     """Raises `AssertionError` unless DuckDB agrees on a sample's ticks. Whole days stay under `directory`."""
     sample = draw_sample(query, result, workload, shard_count)
     directory /= f"{workload.name}_{sample.shard_index}_{sample.shard_count}_{sample.days[0]}"
-    expected = Reference(generate_sample(sample, workload, directory, query.sql)).run_query(query.sql)
+    tables = generate_sample(sample, workload, directory, query.sql)
+    settings = {"memory_limit": "5GB", "threads": "4", "temp_directory": str(directory / f"spill-{query.name}")}
+    expected = Reference(tables, settings).run_query(query.sql)
     if sample.shard_count > 1:
         shutil.rmtree(directory)
     values = {"date": sample.days, "symbol": workload.tickers[sample.shard_index :: sample.shard_count]}
