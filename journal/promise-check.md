@@ -425,3 +425,9 @@ The likeliest explanation is that slow requests postponed the verdict on workers
 
 Those margins exist in 75e2dba too. Division is not ruled out: a worker that waits for a lost helper keeps a healthy lease.
 To tell the two apart, repeat these faults with `RUST_LOG=coldq_runtime=debug`, or simulate reads of 3 s with the loss of a third of the workers.
+
+## The same check on an idle machine
+
+`python -m checks.promises --seed 41 --queries 600 --analysts 8 --partitions --profiles standard reused chaos`, with a release build of 853ce49b, on 32 otherwise idle cores, one run:
+each profile had 672 queries, none failed, and no promise was violated. The slowest took 6.6, 11.7 and 7.7 s. So the timeouts above probably came from the machine's load of 110 to 450.
+That does not explain query 656, and the check has not been repeated on 12 cores beside 20 busy ones.
