@@ -56,3 +56,9 @@ read again from the store, and all were right. Trino's `exchange_compression` wa
 | `compare-trino` | client | Check both engines' answers of this `--label`, and print their median times per query and class |
 
 `benchmarks/peers/trino.toml` has Trino's tables and query texts, which read times as integers.
+
+## At real density
+
+**Question:** on a real day of 2.9 billion quotes, how much faster is cold coldq than a warm Trino on the same machines, store and files, with both engines' answers checked? One machine cannot
+answer it, since the last comparison's scans waited for the network. Eight machines are the fewest whose disks hold the day in two forms, with two copies and a shuffle's scratch.
+The queries are the eight scans and every fourth join or shuffle by name, since each of those may take Trino minutes.
