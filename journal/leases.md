@@ -50,3 +50,8 @@ until the deadline, and the commit had 0.4 s however slow the store was. Workers
 Now the commit gets six times the slowest recent read, clean-up a third of the remaining time, and a query whose timeout is due launches nothing.
 
 From its code, the check's "no Parquet files" errors are correct: a reader queries the sorted table's directory by URL, and the writer empties it after each `table promote`.
+
+## The limits on replacements, at 1bd77706
+
+Replacements are [limited](../docs/guarantees.md#the-number-of-invocations), and overload replaces few: a heartbeat is a lease, which grows with its task's age and its worker's
+request latency, and only 2% of a query's workers, plus 8, are replaced for a stall or for less than 12 s of silence.

@@ -100,3 +100,8 @@ A hedge now waits while the process receives 60 MB a second. Its gain was not me
 - The planner's widths and estimates know neither the rate nor the unneeded bytes. A scan for top rows is still sized for all its splits.
 - A task of less than 64 MiB never fetches filter columns first. A selectivity estimate in the plan could start it that way.
 - Above 40,000 row groups, splits are still whole files. Planning took 0.13 to 0.29 s for the queries above.
+
+## Sizes of requests, at 1bd77706
+
+A scan divides 90% of a prefix's rate among its tasks, and each 503 shrinks a task's share for some seconds. Requests have 1 to 8 MiB. When the share cannot keep
+the worker's link busy, they grow to 32 MiB and span unneeded columns.

@@ -83,3 +83,17 @@ A stage whose program depends on its task index has task parameters. It is there
 - Work is a reason only among at most 128 running tasks. No run on real machines shows whether more would gain, and the first policy collapsed there.
 - A commit's upload is not overlapped, divided or shown in timelines, and readers fetch the same padding.
 - Parents still replace slow workers, and consumers still repeat late short tasks. Narrowing the first [failed](helper-accounting.md#when-every-worker-is-slow).
+
+## The exact rules, at 1bd77706
+
+| Task | Pieces |
+|---|---|
+| Scan | The rows that it has not reached |
+| Cell | Up to eight subcells, which race the worker |
+| Elastic stage | Ranges of partitions, or of producers if tasks may share a key. They race the worker |
+| Relay | Ranges of producers, which race the worker |
+| Any other | One copy, if the worker or its link is slow |
+
+A task with more work than was planned gets as many pieces as the planner would have made tasks of it. Waiting for a core or the store counts only after half of its peers have committed.
+A worker that the platform runs slowly is divided or replaced, unless two thirds of its siblings are slow too. Helpers may spend 2.5% of the cost limit a second, and
+write heartbeats after 1.25 s. A query whose stages each have one task is not divided.

@@ -105,3 +105,17 @@ load, the script's heavy join took 5.7, 9.2 and 8.0 s under `standard`; 5.8, 8.2
 
 Parents do not take tasks from each other, so the one that was replaced or had the slowest machines ends a stage. Coordinators keep their slots, so eight wide queries fill 24.
 `starved-two-tasks` gets no 429, so no window acts on it. A result stage's manifest is one task without a relay.
+
+## The exact rules, at 1bd77706
+
+At most `--workers` tasks of a stage run at once, by default 2,000. A phase with a wider stage launches one **parent** for every 16 running tasks, and so do all later phases.
+Of P parents, each owns every P-th task. It runs one at a time itself, and invokes each other one separately, within a **window** of open calls.
+
+- A 429 shrinks the window, less in an older query, and so does a long wait for a core. Time grows it again, which leaves slots free for narrow queries.
+- A parent starts a stage when the producers of its first task are nearly committed. It repeats a task whose invocation crashes, stops renewing its lease,
+  or is slow while other tasks are queued. Only the last wave is [divided](../docs/protocol.md#division).
+- A replaced parent skips committed tasks, and starts last those that its predecessor may have started. Consumers run queued tasks only if their parent is lost.
+- A stage of over 2,000 tasks has no list of all its commits. A task reads its own parameters from scratch, and lists only its own producers. Progress comes from a sample.
+
+If the launcher refuses part of a phase that was launched as one wave, that phase changes to waves. Its other workers finish the task that they can compute, and exit.
+The client of a wide query without any slot calls again only every 2 s at most, so free slots go first to look-ups and to queries that run already.
