@@ -59,3 +59,10 @@ that it did not refuse itself, all 37 of 75e2dba and 36 of 39 of e11a78a had its
 
 The module was meant to be much smaller than the repairs, and is not: it has about 1,450 lines, of which 540 decode the old records and manifests, 440 convert and
 320 find refused columns. Without the last, the repairs' wrong answers would return.
+
+## What the first refresh asks, at 1bd77706
+
+For a copy of format 2 with a deleted or archived original, it asks about each file that overlaps a deleted original or has its size.
+If a retired original is missing, and neither its deletion nor its size is recorded for the conversion, it asks about every new file, which may be a move.
+It reads the footers that formats 1 and 2 indexed again. Until then each query checks the table's metadata, which can take a request for each version of those formats, and bounds that may be wrong prune nothing.
+An archived file that format 2 indexed, and that fastparquet may have written, has no bounds for its dictionary-encoded columns.

@@ -72,3 +72,21 @@ task of the whole archive has 85 files.
 - Equal deprecated bounds were trusted at first, since order cannot matter for them. Old parquet-mr releases wrote
   corrupt binary bounds (PARQUET-251), so they are ignored.
 - The crate's default type for an interval has no months, and nanoseconds overflow on Spark's 9999-12-31.
+
+## The stored keys, at 1bd77706
+
+| Key under `COLDQ_URL/catalog/` | Contents |
+|---|---|
+| `versions/N` | One version: its author, statement and ancestors' hashes, the definitions, and each table's columns, manifests and their bounds. `N` is 2^64 - 1 minus the version number, so the latest is listed first. Never deleted |
+| `versions/0-N-HASH` | A copy of each of the last eight versions, under a key that no other history can overwrite |
+| `latest` | A copy of the latest version, used only when a concurrent LIST confirms it |
+| `manifests/HASH` | Up to 1,024 files, 4,096 row groups or 524,288 column chunks, in one section per column and granularity; or a part of a table's other state. Deleted only with an expired file that it names |
+| `data/` | Written files |
+| `retained/N` | The first version whose files `gc` has not examined |
+
+Planning takes two round trips: the version, then the needed manifest sections. Above 40,000 row groups it reads only
+file statistics, and workers read the footers. For a table that is sorted by a key, it still reads the statistics of up to
+100,000 row groups, and plans runs of 16.
+
+A later release can add fields to format 4. A program that does not know a field still runs queries, unless the version requires that
+feature, but refuses changes and `gc`.

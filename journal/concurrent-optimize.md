@@ -57,3 +57,13 @@ and the run fails at its end only if the table is not in order. Planning the los
 ## Left open
 
 The client takes 9 s of CPU time for the 250 days, mostly because each commit builds manifests again, on the thread that drives the steps. Adding each part of a batch indexes all base files again.
+
+## The exact rules, at 1bd77706
+
+- Each part is one step. Up to 32 steps run at once on 2,000 workers, and those that finish together share a dataset version. A later run skips finished steps. Values that share a file share a step, and a timestamp stands for its UTC date.
+- Insertions, refreshes and other runs may go on meanwhile. A step whose sources they change is discarded, and the command then fails at its end unless the table is in order.
+- Files that are already sorted by a key and a time are rewritten without an exchange.
+- A query that scans over 50 million rows for a few values of an unsorted column prints a `hint:` with the command. `EXPLAIN` and the statistics have it too.
+- `--timeout` (10 minutes) and `--max-cost` apply to each step, and `--max-total-cost` to all together. Each running step reserves its `--max-cost` of that total. `--dry-run` prints the estimates.
+- A step uses the fewest workers that sort in memory, unless you give `--workers`, which runs one step at a time. Each writes its own files: about 4 million quotes, or 34 MB.
+- Inserted files stay stored beside their part until it is promoted. In a table from `CREATE TABLE`, that happens at once.

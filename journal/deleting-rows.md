@@ -54,3 +54,8 @@ every unchanged one. With 400 files and 100,000 row groups, alternating runs tha
 - A refresh infers columns from files, so the state keeps the descriptions of retired ones, as a promotion does.
 - `table optimize` without a partition column wrote a part with no source, after which the state did not load. A test found that.
 - Only a file's layout tells a UUID from text, so the empty table keeps its last layouts.
+
+## The exact rules, at 1bd77706
+
+A file that loses all rows is retired, and any other gets a bitmap and is remembered like a retired one. No file is read whose statistics prove the condition.
+`--dry-run` leaves out the second query, which finds a part's rows in its sources.

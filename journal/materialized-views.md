@@ -92,3 +92,8 @@ The last one misses the target even in its best run: the query took 1.3 s, and t
 - Steps run one after another. Each has up to 5 billion input rows, so a backfill is wide, but ten scattered corrections take ten queries.
 - The fingerprints take about 22 bytes a day in the version record, which every query reads.
 - A refresh lists all written objects, to find lost files and new ETags.
+
+## The exact rules, at 1bd77706
+
+While partitions are missing, each reader also loads the tables' file lists, which takes 2 s for 200,000 files.
+File statistics decide which partitions a file affects, so a change of a file that spans days invalidates each of them. Releases without this feature cannot read a version that has such a view.

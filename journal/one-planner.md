@@ -38,3 +38,8 @@ The last cause was a surprise: the test for the third reached 115 GB. Run such t
 - `Distributor` still chooses and emits in one recursion, and tries strategies in source order. Row order is a demand passed down, not a property of a fragment.
 - The planner charges 0.25 s for a stage, and the reported estimate 0.1 s.
 - `EXPLAIN` still prints an aggregate's arguments with the kernels' names.
+
+## The width of a stage, at 1bd77706
+
+A stage with `w` seconds of work gets one task below 0.5 s, and otherwise `w^0.75 / 0.3 + 2`, at most 2,000 or `--workers`.
+It gets more if a task would scan over 400 MB, receive over 300 MB or 16 million rows, or send over 1 GB, as measured in memory.

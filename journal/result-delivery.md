@@ -89,3 +89,7 @@ columns that do not fit in a further table. The extensions `.txt`, `.ndjson` and
 
 A download is limited by the client's link. Text is formatted on up to 8 threads: at 50 MiB/s, CSV needs about two free cores and JSON three.
 `python -m benchmarks.client_timing` times each interface and format ([results](component-figures.md#client-speed)).
+
+## Retention, at 1bd77706
+
+`gc --result-retention` counts from the query's end, and spares a result that a running query reads. A write's `result_ID` is an error.

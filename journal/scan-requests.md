@@ -167,3 +167,18 @@ To time decoding alone:
 ```sh
 cargo run --release -p coldq-scan --example decode_benchmark -- DIRECTORY "SELECT ts, bid FROM t WHERE symbol = 'FXXH'"
 ```
+
+## What prunes, at 1bd77706
+
+Where statistics prove a condition for every row, it is not evaluated and its columns are not fetched.
+
+- Comparisons, `IN`, `IS NULL` and `LIKE 'prefix%'` prune, combined with `AND`, `OR` and `NOT`. Their operand is a column
+  or a nondecreasing function of one, such as `ts::DATE` or `date_trunc`.
+- Any deterministic expression prunes where its columns are constant, as partition columns are.
+- Most writers leave NaN out of a float's bounds, so `x > 5` prunes only if the file counts its NaNs.
+- Bounds also prune under `min`, `max` and an `ORDER BY ... LIMIT` of up to 20,000 rows.
+- A date, timestamp or integer also prunes when it is compared with a scalar subquery, a one-row table or a variable. The scan waits for that value,
+  but the bounds of a `min` or `max` prune while planning.
+- A join with a `VALUES` list prunes by each of its rows while planning. So do 33 or more tuples after `IN`, or terms of `OR` that compare the same
+  strings, integers, dates or timestamps.
+- Bounds are ignored where their [writer](file-interpretation.md#rare-types-and-directories-at-0fd4ad3) is known to get them wrong. No answer depends on a declared sort order.

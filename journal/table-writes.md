@@ -106,3 +106,9 @@ Main after 99e002d, opt-level 3, `standard`, one local node, 32 loaded cores. Me
 | `COPY` | 0.94, 1.04 | 2.90, 2.53 |
 | `table optimize` | 0.91 | 4.81 |
 | `gc --version-retention` (plain `gc`: 0.4) | 1.37 for 66 versions and 5 files | 1.16 for 13 versions and 152 files |
+
+## The exact rules, at 1bd77706
+
+Files have up to 64 MiB, with Zstandard and a page index. If the client is lost before the commit, `coldq gc` deletes them after a day.
+A statement that ran twice reports the total cost. The history lists each run, with the statement's outcome. `cancel` takes either ID; for a temporary table, only that of the running query.
+A column that has only Parquet's null type reads as `INTEGER`.

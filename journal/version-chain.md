@@ -64,3 +64,13 @@ Under `chaos`, 12 clients ran 704 writes, refreshes, listings and `gc`s to compl
 Postcard has no optional fields, so format 3 had a JSON appendix, table names with a NUL prefix and a Bloom filter in a random ID. Format 4 uses `prost`. That drops unknown fields, so an
 older writer would lose them. A list of writer features, as in Delta Lake, depends on each author remembering it. Instead the decoder compares the stored length with the length after decoding, and any difference
 forbids commits and `gc`. Only a field that changes answers needs a named feature.
+
+## Copies that cannot be detected, at 1bd77706
+
+A copy cannot be detected if it leaves nothing that tells the histories apart:
+
+- `aws s3 sync --delete` replaces the destination whole.
+- A destination without a version of format 4 can be replaced by a source with at least as many versions. One `table refresh` protects it.
+  `coldq history` shows a replaced write as `unknown`, and `gc` keeps and names its files, unless the write has no `committed_version`,
+  or the source committed that number within the write's timeout before it.
+- An interrupted copy may have overwritten only old versions. The latest is then intact, and reading those is an error, unless they precede format 4.
