@@ -12,6 +12,7 @@ from typing import Any
 from benchmarks.writers import get_reference_layout
 
 QUERY_CLASSES = ("lookup", "scan", "join", "shuffle", "study")
+ANALYSIS_CLASS = "analysis"
 HELD_OUT_CLASS = "held_out"
 CONCATENATION_SQL = "FROM partials ORDER BY ALL"
 BENCHMARKS_DIRECTORY = Path(__file__).parent

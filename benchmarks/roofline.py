@@ -23,7 +23,7 @@ from pyarrow import parquet, types
 
 from benchmarks.archive.queries import ALL_CLASSES
 from benchmarks.loading import generate_files
-from benchmarks.queries import HELD_OUT_CLASS, Query
+from benchmarks.queries import ANALYSIS_CLASS, HELD_OUT_CLASS, Query
 from benchmarks.workload import Workload
 from benchmarks.writers import get_row_order
 
@@ -48,7 +48,7 @@ SELECTIVE_QUERY_NAMES = {
     *("order_flow_regression", "quotes_around_largest_trades", "rolling_median_outliers", "run_up_before_blocks"),
     *("closing_quotes", "volume_bars", "watchlist_spreads"),
 }
-UNMODELLED_CLASSES = {HELD_OUT_CLASS, *ALL_CLASSES, "archive", "large_scan", "optimize", "tpch"}
+UNMODELLED_CLASSES = {ANALYSIS_CLASS, HELD_OUT_CLASS, *ALL_CLASSES, "archive", "large_scan", "optimize", "tpch"}
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from benchmarks.measurement import Job, Run
-from benchmarks.queries import HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
+from benchmarks.queries import ANALYSIS_CLASS, HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
 from benchmarks.report import build_report, print_report, write_json
 from benchmarks.roofline import Roofline
 from benchmarks.workload import QUOTES_PER_DAY_PER_CORE, REAL_QUOTES_PER_DAY, SCAN_DAY_COUNT, Workload
@@ -53,7 +53,7 @@ def add_workload_options(parser: ArgumentParser) -> None:
     add("--top-symbol-percent", type=float, help="0 makes all symbols equally active (default: 5; at real size, 8)")
     add("--seed", type=int, default=1, help="seed of the data, the parameters and the faults (default: 1)")
     add("--layouts", nargs="+", choices=LAYOUTS, default=["sorted", "arrival"], help="default: sorted arrival")
-    add("--queries", nargs="+", default=["*"], metavar="PATTERN", help="classes or query names (default: all)")
+    add("--queries", nargs="+", default=["*"], metavar="PATTERN", help="classes or names (default: all but analysis)")
     add("--held-out", action="store_true", help="also select from the class held_out, which is not for tuning")
     add("--draws", type=int, default=1, help="distinct parameter sets per query (default: 1)")
     add("--directory", type=Path, default=CACHE_DIRECTORY / "benchmark", help="for data, answers and reports")
@@ -92,7 +92,9 @@ def create_workload(options: Namespace) -> Workload:
 
 
 def select_queries(options: Namespace) -> list[Query]:
-    return load_queries(options.queries, (*QUERY_CLASSES, HELD_OUT_CLASS) if options.held_out else QUERY_CLASSES)
+    """The default pattern `*` does not select the class analysis."""
+    classes = QUERY_CLASSES if "*" in options.queries else (*QUERY_CLASSES, ANALYSIS_CLASS)
+    return load_queries(options.queries, (*classes, HELD_OUT_CLASS) if options.held_out else classes)
 
 
 def draw_queries(options: Namespace, workload: Workload, round_index: int, layout: str) -> list[Query]:

@@ -6,6 +6,7 @@ import random
 import socket
 import subprocess
 import sys
+from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from itertools import groupby
@@ -20,10 +21,11 @@ from benchmarks.cluster.limits import PROBES
 from benchmarks.loading import generate_files
 from benchmarks.measurement import Run, RunLog
 from benchmarks.metering import compute_last_tenth_seconds, load_profile
-from benchmarks.queries import HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
+from benchmarks.queries import ANALYSIS_CLASS, HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
 from benchmarks.report import summarize_runs
 from benchmarks.roofline import MachineLimits, Roofline
 from benchmarks.sample_check import check_sampled_runs
+from benchmarks.suite import select_queries
 from benchmarks.workload import Workload
 from benchmarks.writers import get_reference_layout
 from harness.comparison import assert_tables_equal
@@ -31,7 +33,7 @@ from harness.process import REPOSITORY_DIRECTORY, get_binary_path
 from harness.reference import Reference, find_ordered_columns
 
 WORKLOAD = Workload(seed=9, quotes_per_day=400_000, day_count=3, symbol_count=200, earlier_day_fraction=0.25)
-QUERIES = load_queries(classes=(*QUERY_CLASSES, HELD_OUT_CLASS))
+QUERIES = load_queries(classes=(*QUERY_CLASSES, ANALYSIS_CLASS, HELD_OUT_CLASS))
 
 
 @pytest.fixture(scope="module", params=["arrival-pyarrow", "arrival-duckdb"])
@@ -176,6 +178,21 @@ def test_held_out_queries_need_their_class_to_be_named():
     assert {query.query_class for query in load_queries()} == set(QUERY_CLASSES)
     with pytest.raises(ValueError, match="no query or class matches"):
         load_queries([HELD_OUT_CLASS])
+
+
+@pytest.mark.parametrize(
+    ("pattern", "is_held_out_enabled", "expected_classes"),
+    [
+        ("*", False, set(QUERY_CLASSES)),
+        ("*", True, {*QUERY_CLASSES, HELD_OUT_CLASS}),
+        (ANALYSIS_CLASS, False, {ANALYSIS_CLASS}),
+        ("trade_through_rate", False, {ANALYSIS_CLASS}),
+        ("trade_through_rate", True, {ANALYSIS_CLASS}),
+    ],
+)
+def test_analysis_queries_are_selected_only_by_name_or_class(pattern, is_held_out_enabled, expected_classes):
+    queries = select_queries(Namespace(queries=[pattern], held_out=is_held_out_enabled))
+    assert {query.query_class for query in queries} == expected_classes
 
 
 def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path):

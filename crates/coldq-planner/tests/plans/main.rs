@@ -82,7 +82,7 @@ async fn plans_match_their_snapshots() -> Result<()> {
     for path in glob::glob(concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/queries/*/*.sql"))? {
         let path = path?;
         // Queries over months are planned against the archive in tests/workloads.
-        if ["held_out", "long_span", "long_span_held_out", "long_span_large"]
+        if ["analysis", "held_out", "long_span", "long_span_held_out", "long_span_large"]
             .iter()
             .any(|name| path.parent().is_some_and(|class| class.ends_with(name)))
         {
