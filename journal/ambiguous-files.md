@@ -52,3 +52,17 @@ The declaration replaces only missing evidence: a log or an export's marker that
 | A table elsewhere imports `vendor/0.parquet` with `add_files`, and deletes its rows | Neither step writes a byte outside the table (`tests/lake/test_plain_files.py` asserts that), and the table may be in an account that the reader cannot list. Refusing it means refusing every Parquet file. The query names the files, and their rows are its right answer |
 | A writer with its own file names uses `write.data.path` | The directory equals one of files that were copied out of a table. Field IDs and footer keys show who wrote a file, but not whether a log governs it now. A refusal by the footer key `iceberg.schema` is possible, and is not built |
 | A Hadoop or hinted table is registered in a catalog that writes its metadata outside the table | The old directory is unchanged, and is a valid table at its last commit |
+
+## The rules of CSV inference, at 1bd77706
+
+| | Read | Refused, with the line or the value |
+|---|---|---|
+| Rows | Empty lines are skipped. `""` alone is a row. Repetitions of the header line, as in concatenated files, are skipped | A repeated header with another order or case, or in a file of one column or only text; a title line; lines that two delimiters split alike; a row of totals, such as `Subtotal` or `Grand Total` beside a number, `Total` or `NAME Total` with a field that only such rows leave empty, or one `Total` beside a number in the first or last complete row; rows that start or end with the word `total` or `sum`, and have the sums of the rows above or below them |
+| Fields | Spaces around quotes are dropped. Quoted line breaks are kept. Empty fields are NULL, also `""` | An unclosed quote, or text after a closing one |
+| Numbers | `BIGINT` or `DOUBLE`, with separators where the file shows their meaning: `1,234.5`, `1.234,5`, `1 000`, and `2,25` or `1,5E-05` unless commas delimit. An integer beyond `BIGINT` makes its column `HUGEINT`. Beside fractions, one whose digits a `DOUBLE` would change makes it `DECIMAL` | `1,234`, and `1.234` beside semicolons or decimal commas, or beside dates such as `15.01.2026` between tabs or bars, unless a number such as `1.234,5` decides; `12,37` beside decimal points, or between commas if no column shows its meaning; `(5)` or `5-` beside other numbers; an integer that no type holds exactly with the rest of its column |
+| Dates and times | ISO 8601, `2026/01/15`, `15 Jan 2026`, `January 15, 2026`, and `1/15/2026` if its column shows the order, each with a 24-hour time of up to 9 decimals, which an offset, `UTC` or `GMT` may follow | `1/5/2026`, two-digit years, AM and PM, other zone names such as `CST`, several formats in one column, `9:30` beside `24:00`, values with and without an offset, nanoseconds beside a date outside 1677 to 2262 |
+
+A column is `BOOLEAN`, a number, a date or a time only if all its values are. Numbers with leading zeros, a currency sign or a unit stay text, as do ISO timestamps that all have a single file extension such as `.parquet` after the time or `Z`, `110'165`, `"12,37"` between commas if another column has decimal points, `12.345.678` without semicolons or a number such as `1.234,5`, and a column with `n/a` or `0000-00-00`. A code such as `92343E102` is a number if the rest of its column is.
+
+Without the option `header`, a first line with a number or a date of its column's type is refused. With `columns`, the first line must have their names, or a value that is not text.
+Beyond the first GiB of an uncompressed file, an error may count lines from a byte offset, which it names.

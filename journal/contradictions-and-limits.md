@@ -1,7 +1,7 @@
 # Contradictions in the documents, and limits that stay
 
 An independent model reviewer listed the promises of commit e11a78a. It found sixteen places where two documents disagreed, and twenty
-limits that weaken the brief. This file covers those without a journal file of their own.
+limits that weaken the promises. This file covers those without a journal file of their own.
 
 ## Contradictions
 

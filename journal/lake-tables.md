@@ -71,3 +71,12 @@ A log adds 0.1 to 0.2 s to `table add`. A query by URL reads every footer, altho
 
 **Not tested:** tables that Spark, Databricks or Trino wrote. deltalake 1.8 and pyiceberg 0.12 wrote the test tables. The tests encode deletion
 vectors and delete manifests themselves, and those libraries' readers confirm them.
+
+## Refused logs, at 1bd77706
+
+A Delta Lake version is refused if the log has neither commit 0 nor a checkpoint up to it, or if one of its commits is empty. So is a truncated Iceberg manifest, and a manifest list with fewer files than `total-data-files` or `total-delete-files`, unless the list of the snapshot's parent shows that the total was too high.
+
+The highest Iceberg version that is shown to be committed is still refused if another file contradicts it: one with another `table-uuid` or a later `last-updated-ms`, a higher version
+in another of the table's directories or, without a hint, a second file with that version or with version 0.
+
+If log cleanup deletes a listed file before a query or a refresh reads it, the table is listed again, up to three times.

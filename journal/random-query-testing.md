@@ -207,3 +207,7 @@ DuckDB cannot know, so only the two runs are compared.
 
 For a case that is not `equal`, the command prints the shortest subquery with the same status, on one worker if
 possible. At the end it prints how many of the explained plans used each specialized path, such as cells or markouts.
+
+## Second runs, at 1bd77706
+
+About a quarter of the cases run a second time, on other files and with 2.5 MB of operator memory.

@@ -204,3 +204,7 @@ A SigV4 URL may carry metadata, an ACL and a storage class in its query.
 | `--repair-delay-seconds` | 30 | How long a store node may be impaired before its blocks are moved, and the interval of recoding |
 | `--scrub-mib-per-second` | 2 | Rate of the background verification |
 | `--upload-timeout-seconds` | 900 | How long the body of one PUT may take. Garbage is collected within three times this |
+
+## Freeing blocks, at 1bd77706
+
+Deleted blocks are freed after 5 s plus 1 s per 50 MiB, so that downloads can finish; those that a crash left within 45 minutes; and incomplete multipart uploads after a day.

@@ -59,3 +59,18 @@ Drafts that were wrong, found by working through cases before any ran:
 - A model with whole logs: 5,000 seeds of old and empty copies gave no conflict, and 20,000 with a fork never lost an applied entry or discarded a live replica.
 - `crates/coldq-store/tests/cluster/index_histories.rs` runs random backups, forks, restores and accepted losses on real processes, and compares the listing with a model after each step.
 - Two clusters that 75e2dba and e11a78a had written were upgraded under load, and then had 270 kills, pauses, wipes and old disks. None reported another history, and all 18,178 confirmed keys were listed.
+
+## What an operator sees, at 1bd77706
+
+To restore the index, stop all index nodes, replace all their directories, and start them. That forks its history, as do starting a
+backup elsewhere and accepting a loss. Replicas compare their histories before they work together, and one that both peers
+contradict is rebuilt. Without such a majority the restarted replicas wait, and errors and `index_recovery_waits` say:
+
+```
+index group 1 has different histories on x:9400 and z:9400. Restart each node whose history is to be abandoned without its directory `group-1`
+```
+
+A stopped cluster follows the other history if two of a group's three directories come from it, or if one does and the group has
+committed nothing since the fork. Two branches that both ran only under format version 2 may not be told apart.
+Successive leaders that each crash before their first commit can also cause that message. Abandon the single node that it names.
+Blocks that were recoded after the backup give an error until the next recoding.

@@ -63,3 +63,10 @@ a power loss that position may lag. Damage beyond it is then taken for a torn wr
 Now detected as well: a missing log segment, a database older than the log's purge point, a damaged `raft-id`, damage to a received
 snapshot before it is installed, and a frame that is damaged between two nodes. Three replicas that were all discarded do not found a
 new, empty group.
+
+## Accepting a loss, at 1bd77706
+
+A group that loses all three replicas stops too, unless the store nodes are empty.
+Each group without a leader then continues from its most recent reachable replica. Groups that have a leader, or elect one
+because a node returns while the command runs, are not changed.
+A replica that returns later drops the writes that the group lacks. From then on, the group's listings ask all groups.

@@ -88,3 +88,8 @@ A first rig had 32 gateways on one tunnel. It collapsed with every build, probab
 - A small GET still has two round trips, unless its index call shares a batch. Its third packet, the acknowledgement of a reply, would need UDP to avoid.
 - An idle node among 1,000 sends 42 datagrams and four pings a second, or 0.6% of a core in the model (computed). So the 25% that those machines spend when idle are not the store's packets.
 - The client's share is 1 ns a byte, including the comparison of the bytes. It was not changed.
+
+## The limits on traffic, at 1bd77706
+
+A store node keeps 4 MiB of block reads and 6 MiB of writes in flight, or 100 ms of its throughput if that is more. Further requests wait in the node.
+Reads of up to 128 KiB have their own limit. Larger ranges enter the page cache only at their second read.

@@ -1,6 +1,6 @@
 # Series parameters of lists lost their types
 
-- Found by: an independent model tester of the clients. A model developer confirmed the lead about UUIDs.
+- Found by: an independent model tester of the clients. A model developer confirmed the suspicion about UUIDs.
 - Symptom: lists of durations without any value bound as `"NULL"[][]`. A NULL fixed-size list of non-nullable elements failed.
   UUIDs in a large list or a nested fixed-size list became `BLOB`s.
 - Cause: durations were converted value by value, which needs a value. Other lists kept their layout, but `encode_parameter` looks for UUIDs only in plain lists.
