@@ -11,7 +11,9 @@ def catalog(cloud, tmp_path):
 @pytest.mark.parametrize(
     ("sql", "expected_message"),
     [
-        ("CREATE TEMP TABLE e AS SELECT 1 WITH NO DATA; FROM e", "a clause or modifier"),
+        ("CREATE TEMP TABLE e AS SELECT 1 WITH NO DATA; FROM e", "not supported: WITH NO DATA"),
+        ("CREATE TABLE e AS SELECT 1 WITH NO DATA", "not supported: WITH NO DATA"),
+        ("SELECT 1 AS a END WHERE false", "Expected: end of statement"),
         ("EXPLAIN (ANALYZE false) SELECT 1", "a clause or modifier"),
         ("SHOW TABLES FROM other", "a clause or modifier"),
         ("SHOW TABLES LIKE 't%'", "a clause or modifier"),
@@ -19,6 +21,16 @@ def catalog(cloud, tmp_path):
 )
 def test_clause_without_effect_is_refused(catalog, sql, expected_message):
     assert expected_message in catalog.run_command("query", sql, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    ("definition", "expected_values"),
+    [("t (a INTEGER)", []), ("t AS SELECT 1 AS a WITH DATA", [1]), ("IF NOT EXISTS t AS FROM (SELECT 1 AS a)", [1])],
+)
+@pytest.mark.parametrize("lifetime", ["", "TEMP"])
+def test_definition_has_one_grammar(catalog, lifetime, definition, expected_values):
+    table = catalog.run_query(f"CREATE {lifetime} TABLE {definition}; FROM t").table
+    assert table.to_pydict() == {"a": expected_values}
 
 
 @pytest.mark.parametrize("clause", ["ORDER BY", "GROUP BY"])

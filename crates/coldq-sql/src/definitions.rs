@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use coldq_functions::kernels::calendar::Zone;
 use datafusion::common::{Result, not_impl_err, plan_err};
-use datafusion::sql::sqlparser::ast::{self, MacroDefinition, Set, Statement};
+use datafusion::sql::sqlparser::ast::{self, MacroDefinition, Set};
+use itertools::Itertools;
 
-use crate::parser::{VARIABLE_MARKER, parse_statements};
-use crate::table_name::TableName;
+use crate::parser::{DefinitionBody, Statement, parse_statements};
 
 /// DuckDB's settings that change no result. They have no meaning here, and are accepted so that scripts run unchanged.
 const RESOURCE_SETTINGS: &[&str] = &["enable_progress_bar", "max_memory", "memory_limit", "temp_directory", "threads"];
@@ -78,18 +78,30 @@ impl DefinitionKind {
 
 /// Returns what `statement` defines, with its name in ASCII lowercase.
 pub(crate) fn classify_definition(statement: &Statement) -> Option<(DefinitionKind, String)> {
-    Some(match statement {
-        Statement::Set(Set::SetTimeZone { .. }) => (DefinitionKind::TimeZone, String::new()),
-        Statement::Set(Set::SingleAssignment { variable, .. }) => match get_name(variable) {
-            name if variable.0.first()?.as_ident()?.value == VARIABLE_MARKER => (DefinitionKind::Variable, name),
-            name if name == "timezone" => (DefinitionKind::TimeZone, String::new()),
-            _ => return None,
-        },
-        Statement::CreateMacro { name, .. } => (DefinitionKind::Macro, get_name(name)),
-        Statement::CreateView(view) => (DefinitionKind::View, get_relation_name(&view.name)),
-        Statement::CreateTable(table) => (DefinitionKind::Table, get_relation_name(&table.name)),
-        _ => return None,
-    })
+    match statement {
+        Statement::Setting(setting) => find_zone_name(setting).map(|_| (DefinitionKind::TimeZone, String::new())),
+        Statement::Definition { name, body } => {
+            let kind = match body {
+                DefinitionBody::Variable(_) => DefinitionKind::Variable,
+                DefinitionBody::Macro { .. } => DefinitionKind::Macro,
+                DefinitionBody::Table(_) => DefinitionKind::Table,
+                DefinitionBody::View { .. } => DefinitionKind::View,
+            };
+            Some((kind, name.clone()))
+        }
+        Statement::Query(_) | Statement::Command(_) => None,
+    }
+}
+
+/// Returns `None` unless `setting` sets the time zone.
+fn find_zone_name(setting: &ast::Statement) -> Option<&ast::Expr> {
+    match setting {
+        ast::Statement::Set(Set::SetTimeZone { value, .. }) => Some(value),
+        ast::Statement::Set(Set::SingleAssignment { variable, values, .. }) if get_name(variable) == "timezone" => {
+            values.iter().exactly_one().ok()
+        }
+        _ => None,
+    }
 }
 
 /// Returns `None` unless `value` is a Boolean literal, or one that DuckDB casts to it, or `DEFAULT`, which is true.
@@ -153,6 +165,38 @@ impl Definitions {
     /// may follow a table, which must not see it.
     pub fn add_statement(&mut self, statement: Statement) -> Result<()> {
         match statement {
+            Statement::Setting(setting) => self.add_setting(setting),
+            Statement::Definition { name, body } => match body {
+                DefinitionBody::Variable(value) => {
+                    self.refuse_setting_after_table()?;
+                    insert_once(&mut self.variables, name, value)
+                }
+                DefinitionBody::Macro { parameters, body: MacroDefinition::Expr(body) } => {
+                    insert_once(&mut self.macros, name, Macro { parameters, body })
+                }
+                DefinitionBody::Macro { parameters, body: MacroDefinition::Table(body) } => {
+                    insert_once(&mut self.table_macros, name, Macro { parameters, body: *body })
+                }
+                DefinitionBody::Table(query) => self.add_table(name, None, *query),
+                DefinitionBody::View { columns, query } => self.add_table(name, Some(columns), *query),
+            },
+            Statement::Query(ast::Statement::Query(_)) => {
+                plan_err!("the SQL text has several queries; `coldq shell < FILE` runs a script")
+            }
+            Statement::Query(_) | Statement::Command(_) => refuse_leading_statement(),
+        }
+    }
+
+    fn refuse_setting_after_table(&self) -> Result<()> {
+        if self.tables.is_empty() { Ok(()) } else { not_impl_err!("SET after a temporary table or view") }
+    }
+
+    fn add_setting(&mut self, setting: ast::Statement) -> Result<()> {
+        use ast::Statement;
+        if let Some(name) = find_zone_name(&setting) {
+            return self.set_time_zone(name);
+        }
+        match setting {
             Statement::Set(Set::SingleAssignment { variable, .. })
                 if variable.0.len() == 1 && RESOURCE_SETTINGS.contains(&&*get_name(&variable)) =>
             {
@@ -174,41 +218,10 @@ impl Definitions {
                     false => not_impl_err!("the extension `{name}`"),
                 }
             }
-            Statement::Set(_) if !self.tables.is_empty() => not_impl_err!("SET after a temporary table or view"),
-            Statement::Set(Set::SetTimeZone { value, .. }) => self.set_time_zone(&value),
-            Statement::Set(Set::SingleAssignment { variable, mut values, .. }) if values.len() == 1 => {
-                match (variable.0.first().and_then(|part| part.as_ident()), get_name(&variable)) {
-                    (Some(prefix), name) if prefix.value == VARIABLE_MARKER => {
-                        insert_once(&mut self.variables, name, values.remove(0))
-                    }
-                    (_, name) if name == "timezone" => self.set_time_zone(&values[0]),
-                    (_, name) => {
-                        not_impl_err!("the setting `{name}`; only SET TimeZone and SET VARIABLE are supported")
-                    }
-                }
+            Statement::Set(Set::SingleAssignment { variable, values, .. }) if values.len() == 1 => {
+                not_impl_err!("the setting `{}`; only SET TimeZone and SET VARIABLE are supported", get_name(&variable))
             }
-            Statement::CreateMacro { name, args, definition, .. } => {
-                let (name, parameters) = (get_name(&name), args.unwrap_or_default());
-                match definition {
-                    MacroDefinition::Expr(body) => insert_once(&mut self.macros, name, Macro { parameters, body }),
-                    MacroDefinition::Table(body) => {
-                        insert_once(&mut self.table_macros, name, Macro { parameters, body: *body })
-                    }
-                }
-            }
-            Statement::CreateView(view) if view.temporary => {
-                self.add_table(&view.name, Some(view.columns), *view.query)
-            }
-            Statement::CreateTable(ast::CreateTable { temporary: true, name, columns, query: Some(query), .. })
-                if columns.is_empty() =>
-            {
-                self.add_table(&name, None, *query)
-            }
-            Statement::Query(_) => plan_err!("the SQL text has several queries; `coldq shell < FILE` runs a script"),
-            _ => not_impl_err!(
-                "this statement before the query; expected SET TimeZone, SET VARIABLE, CREATE MACRO, or CREATE TEMP \
-                 TABLE or VIEW name AS query"
-            ),
+            _ => refuse_leading_statement(),
         }
     }
 
@@ -239,6 +252,7 @@ impl Definitions {
     }
 
     fn set_time_zone(&mut self, name: &ast::Expr) -> Result<()> {
+        self.refuse_setting_after_table()?;
         if !self.variables.is_empty() {
             return not_impl_err!("SET TimeZone after SET VARIABLE");
         }
@@ -247,13 +261,8 @@ impl Definitions {
     }
 
     /// `view_columns` is `None` for a table.
-    fn add_table(
-        &mut self,
-        name: &ast::ObjectName,
-        view_columns: Option<Vec<ast::ViewColumnDef>>,
-        query: ast::Query,
-    ) -> Result<()> {
-        let name = ast::Ident::new(get_relation_name(name));
+    fn add_table(&mut self, name: String, view_columns: Option<Vec<ast::Ident>>, query: ast::Query) -> Result<()> {
+        let name = ast::Ident::new(name);
         if self.tables.iter().any(|table| table.alias.name == name) {
             return plan_err!("`{name}` is defined twice");
         }
@@ -261,7 +270,7 @@ impl Definitions {
         let columns = view_columns
             .into_iter()
             .flatten()
-            .map(|column| ast::TableAliasColumnDef::from_name(column.name.value))
+            .map(|column| ast::TableAliasColumnDef::from_name(column.value))
             .collect();
         let alias = ast::TableAlias { explicit: true, name, columns, at: None };
         self.tables.push(TemporaryTable { alias, query, is_view });
@@ -269,9 +278,11 @@ impl Definitions {
     }
 }
 
-fn get_relation_name(path: &ast::ObjectName) -> String {
-    let TableName { temporary_name, shared_name, .. } = TableName::from_path(path);
-    temporary_name.unwrap_or(shared_name).to_ascii_lowercase()
+fn refuse_leading_statement() -> Result<()> {
+    not_impl_err!(
+        "this statement before the query; expected SET TimeZone, SET VARIABLE, CREATE MACRO, or CREATE TEMP TABLE or \
+         VIEW name AS query"
+    )
 }
 
 /// Returns the last part in ASCII lowercase.

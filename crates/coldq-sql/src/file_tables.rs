@@ -9,15 +9,13 @@ use coldq_functions::row_order::VirtualColumn;
 use coldq_functions::types::parse_type;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_datafusion_err, plan_err};
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Statement, TableFactor, Value,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, FunctionArg, FunctionArgExpr, TableFactor, Value};
 use itertools::Itertools;
 
 use crate::csv_options::apply_csv_option;
 use crate::definitions::Definitions;
 use crate::file_urls::{FileUrls, URL_SCHEME};
-use crate::parser::parse_statements;
+use crate::parser::{Statement, parse_statements};
 
 const FUNCTIONS: [(&str, Option<TableFormat>); 4] = [
     ("read_parquet", None),
@@ -176,7 +174,7 @@ impl<'a> FileTable<'a> {
 /// Returns the time zone that `sql` sets before its query, which applies to `hive_types`. Planning reports an invalid one.
 pub fn find_time_zone(sql: &str) -> Result<Option<&'static str>> {
     let mut definitions = Definitions::default();
-    for setting in parse_statements(sql)?.into_iter().filter(|statement| matches!(statement, Statement::Set(_))) {
+    for setting in parse_statements(sql)?.into_iter().filter(|statement| matches!(statement, Statement::Setting(_))) {
         definitions.add_statement(setting).ok();
     }
     Ok(definitions.time_zone)

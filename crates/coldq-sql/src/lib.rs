@@ -4,6 +4,7 @@
 //! and returns a logical plan, which `coldq-planner` optimizes.
 
 mod binder;
+mod command;
 mod csv_options;
 mod definitions;
 mod file_tables;
@@ -15,13 +16,17 @@ mod references;
 mod session;
 mod statement;
 mod table_name;
+mod text;
 
 pub use binder::REPEATED_WORK_TABLE_SUFFIX;
+pub use command::{
+    Command, ConflictAction, CopyTo, Definition, Delete, Insert, ObjectKind, format_materialized_view, is_table_macro,
+};
 pub use definitions::{Setting, parse_setting};
 pub use file_tables::{FileSource, FooterView, find_time_zone};
 pub use file_urls::FileUrls;
 pub use materialized_views::{MaterializedView, PartitionSource, ViewAnalysis, ViewInput};
-pub use parser::{LocatedToken, list_positional_parameters, number_parameters, scan_tokens};
+pub use parser::{list_positional_parameters, number_parameters};
 pub use references::References;
 pub use session::{Dependencies, SessionDefinitions, TextScope};
 pub use statement::{
@@ -29,3 +34,4 @@ pub use statement::{
     check_parameter_count, plan_sql,
 };
 pub use table_name::TableName;
+pub use text::{is_complete_sql, quote_name, split_statements, trim_leading_comments};

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use crate::definitions::{DefinitionKind, classify_definition};
-use crate::parser::parse_statements;
+use crate::parser::{Statement, parse_statements};
 use crate::references::{References, SelectedDefinition, order_statements};
 
 /// The defining statements that outlast a text, by name in ASCII lowercase. Tables and variables are evaluated already.
@@ -79,7 +79,7 @@ impl<'a> TextScope<'a> {
             session,
             definitions: statements.iter().filter_map(create_definition).collect(),
             references: References::from_node(&statements),
-            is_explained: matches!(statements.last(), Some(Statement::Explain { .. })),
+            is_explained: matches!(statements.last(), Some(Statement::Query(ast::Statement::Explain { .. }))),
         })
     }
 

@@ -14,7 +14,7 @@ use crate::MaterializedView;
 use crate::binder::{Binder, BoundQuery};
 use crate::definitions::Definitions;
 use crate::overloads::Resolver;
-use crate::parser::{list_positional_parameters, parse_statements};
+use crate::parser::{self, list_positional_parameters, parse_query, parse_statements};
 use crate::session::SessionDefinitions;
 
 /// The tables that a statement may read, by name. Names match without regard to case.
@@ -157,6 +157,11 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
     let time_zone = definitions.time_zone.unwrap_or(Zone::parse(&options.time_zone)?.get_name());
     let now_microseconds = options.now_microseconds.unwrap_or_else(|| chrono::Utc::now().timestamp_micros());
     let resolver = Resolver { time_zone, now_microseconds: Some(now_microseconds) };
+    let statement = match statement {
+        parser::Statement::Query(statement) | parser::Statement::Setting(statement) => statement,
+        parser::Statement::Definition { name, .. } => return plan_err!("no query follows the definition of `{name}`"),
+        parser::Statement::Command(keyword) => return refuse_statement(&keyword),
+    };
     let (statement, explain_analyze) = match statement {
         Statement::Explain { describe_alias: DescribeAlias::Explain, analyze, options, statement, .. } => {
             let is_option_set =
@@ -197,14 +202,15 @@ fn bind_statement(statement: &Statement, binder: Binder) -> Result<BoundQuery> {
             // The parser accepts only the qualifiers of the shared objects.
             let filter = if show_options.show_in.is_some() { "WHERE table_catalog = 'memory'" } else { "" };
             let sql = format!("SELECT table_name AS name FROM information_schema.tables {filter} ORDER BY name");
-            bind_statement(&parse_statements(&sql)?[0], binder)
+            binder.bind_statement(&*parse_query(&sql)?)
         }
-        _ => {
-            let keyword = statement.to_string().split(' ').next().unwrap_or_default().to_owned();
-            not_impl_err!(
-                "{keyword} here; coldq runs queries, EXPLAIN of a query, DESCRIBE, SUMMARIZE, SHOW TABLES, CREATE, DROP, \
-                 INSERT, DELETE and COPY TO"
-            )
-        }
+        _ => refuse_statement(statement.to_string().split(' ').next().unwrap_or_default()),
     }
+}
+
+fn refuse_statement<T>(keyword: &str) -> Result<T> {
+    not_impl_err!(
+        "{keyword} here; coldq runs queries, EXPLAIN of a query, DESCRIBE, SUMMARIZE, SHOW TABLES, CREATE, DROP, INSERT, \
+         DELETE and COPY TO"
+    )
 }

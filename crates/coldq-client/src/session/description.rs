@@ -4,9 +4,9 @@ use std::thread::ThreadId;
 
 use arrow::datatypes::{Schema, SchemaRef};
 use coldq_catalog::{DatasetVersion, ReadSet};
+use coldq_sql::Command;
 use datafusion::common::ScalarValue;
 
-use super::command::Command;
 use super::{Session, parse_text};
 use crate::{QueryOptions, QueryWatcher, Result};
 

@@ -1,9 +1,7 @@
 //! A scalar macro and a table macro may have the same name. Their statements then share one entry of the catalog or the session.
 
+use coldq_sql::{is_table_macro, split_statements};
 use itertools::Itertools;
-
-use super::command::is_table_macro;
-use super::text::split_statements;
 
 /// Returns true if `entry` defines a table macro, or with a false `is_table` a scalar one.
 pub(super) fn has_macro(entry: &str, is_table: bool) -> bool {

@@ -2,10 +2,12 @@
 
 use coldq_catalog::{DatasetVersion, Materialization, VALUE_RANGE};
 use coldq_functions::kernels::calendar::Zone;
+use coldq_sql::{Definition, ObjectKind};
 use itertools::Itertools;
 
 use super::StatementContext;
-use super::command::{Definition, ObjectKind};
+use super::resolve_conflict;
+use super::shared::has_shared_object;
 use crate::{Change, ClientError, Result, ViewRefresher, format_count};
 
 impl StatementContext<'_> {
@@ -22,7 +24,7 @@ impl StatementContext<'_> {
             &Materialization { partition_column: partition_column.to_owned(), time_zone: time_zone.to_owned() };
         let whole_inputs = &parking_lot::Mutex::new(String::new());
         let edit_version = |mut version: DatasetVersion| async move {
-            if definition.resolve_conflict(kind.find_in(&version, name)?)?.is_some() {
+            if resolve_conflict(definition, has_shared_object(&version, *kind, name)?)?.is_some() {
                 return Ok(None);
             }
             version.views.insert(key.clone(), sql.clone());
@@ -35,7 +37,7 @@ impl StatementContext<'_> {
             Result::Ok(Some(version))
         };
         let Some(number) = catalog.update_version(catalog.load_version(None).await?, edit_version).await? else {
-            return Ok(definition.resolve_conflict(true)?.unwrap_or_default());
+            return Ok(resolve_conflict(definition, true)?.unwrap_or_default());
         };
         let mut description = format!("created {kind} `{name}`, whose partitions a refresh stores");
         if let names = whole_inputs.lock()
@@ -54,7 +56,7 @@ impl StatementContext<'_> {
                 "REFRESH reads the latest version, so it takes no dataset_version".into(),
             ));
         }
-        ObjectKind::MaterializedView.find_in(&self.get_catalog().load_version(None).await?, name)?;
+        has_shared_object(&self.get_catalog().load_version(None).await?, ObjectKind::MaterializedView, name)?;
         let mut refresher = ViewRefresher {
             connection: &self.connection,
             options: self.options.clone(),

@@ -1,12 +1,10 @@
 //! Runs texts of statements, and keeps temporary definitions between them.
 
-pub(crate) mod command;
 pub(crate) mod description;
 mod macros;
 mod materialized_views;
-mod shared;
+pub(crate) mod shared;
 mod temporary;
-pub(crate) mod text;
 pub(crate) mod transaction;
 
 use std::borrow::Cow;
@@ -16,18 +14,18 @@ use std::time::Instant;
 
 use coldq_encoding::{SubstitutedType, encode_parameter, get_substituted_types};
 use coldq_functions::types::format_type;
-use coldq_sql::{References, TextScope, check_parameter_count, number_parameters, parse_setting};
+use coldq_sql::{
+    Command, ConflictAction, Definition, ObjectKind, References, TextScope, check_parameter_count, number_parameters,
+    parse_setting, quote_name, split_statements,
+};
 use datafusion::arrow::array::AsArray;
 use datafusion::common::{DataFusionError, ScalarValue};
-use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::{TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use self::command::{Command, ConflictAction, Definition, ObjectKind};
 use self::macros::{drops_table_macro, has_macro};
 use self::temporary::{TemporaryDefinitions, TemporaryObject};
-use self::text::{quote_name, split_statements, tokenize_sql};
 use self::transaction::{Transaction, check_transaction_bounds};
 use crate::query_context::VARIABLE_PARAMETER_PREFIX;
 use crate::stored_order::preserve_row_order;
@@ -153,66 +151,13 @@ impl StatementContext<'_> {
     }
 }
 
-impl Command {
-    /// Returns true if the statement holds only for its text when a query follows it there.
-    fn can_precede_query(&self) -> bool {
-        match self {
-            Self::Create(definition) => definition.is_temporary.unwrap_or(definition.kind == ObjectKind::Macro),
-            _ => matches!(self, Self::Setting),
-        }
-    }
-
-    /// Returns the query that the command runs on workers. `statement` is the command's text.
-    fn get_query<'a>(&'a self, statement: &'a str) -> Option<&'a str> {
-        match self {
-            Self::Query => Some(statement),
-            Self::Create(definition) if definition.kind == ObjectKind::Table && !self.can_precede_query() => {
-                Some(&definition.sql)
-            }
-            Self::Insert(_, insert) => Some(&insert.query),
-            Self::Delete(delete) => Some(&delete.query),
-            Self::CopyTo(copy) => Some(&copy.query),
-            _ => None,
-        }
-    }
-}
-
-impl Definition {
-    /// Returns the outcome of the statement if it ends because the name exists.
-    pub fn resolve_conflict(&self, name_exists: bool) -> Result<Option<Change>> {
-        let message = format!("`{}` exists already", self.name);
-        match self.on_conflict {
-            ConflictAction::Fail if name_exists => {
-                Err(ClientError::Planning(format!("{message}; use CREATE OR REPLACE")))
-            }
-            ConflictAction::Skip if name_exists => Ok(Some(Change::new(message))),
-            _ => Ok(None),
-        }
-    }
-
-    /// Returns true for a table, and for a variable that is not a literal.
-    fn needs_query(&self) -> bool {
-        let is_literal = || {
-            let tokens = tokenize_sql(&self.sql).into_iter().flatten().map(|located| located.token).collect_vec();
-            matches!(tokens[..], [Token::Number(..) | Token::SingleQuotedString(_)])
-        };
-        self.kind == ObjectKind::Table || (self.kind == ObjectKind::Variable && !is_literal())
-    }
-
-    /// The values would be missing when a later statement evaluates the definition.
-    fn refuse_parameters(&self) -> Result<()> {
-        if tokenize_sql(&self.sql)?.iter().any(|located| matches!(located.token, Token::Placeholder(_))) {
-            return Err(ClientError::Planning(format!(
-                "{} `{}` outlasts this text, so it cannot have bound parameters",
-                self.kind, self.name
-            )));
-        }
-        Ok(())
-    }
-
-    /// Returns a query whose planning checks the definition.
-    fn create_check_query(&self) -> String {
-        if self.kind.is_relation() { format!("DESCRIBE {}", quote_name(&self.name)) } else { "SELECT 1".into() }
+/// Returns the outcome of the statement if it ends because the name exists.
+pub(crate) fn resolve_conflict(definition: &Definition, name_exists: bool) -> Result<Option<Change>> {
+    let message = format!("`{}` exists already", definition.name);
+    match definition.on_conflict {
+        ConflictAction::Fail if name_exists => Err(ClientError::Planning(format!("{message}; use CREATE OR REPLACE"))),
+        ConflictAction::Skip if name_exists => Ok(Some(Change::new(message))),
+        _ => Ok(None),
     }
 }
 
@@ -537,7 +482,7 @@ impl Session {
             }
             true => {}
         }
-        if let Some(change) = definition.resolve_conflict(context.definitions.has_conflict(&definition))? {
+        if let Some(change) = resolve_conflict(&definition, context.definitions.has_conflict(&definition))? {
             return Ok(change);
         }
         if kind == ObjectKind::View

@@ -1,28 +1,27 @@
 //! Creates and drops the views and macros of the dataset version, which all users share.
 
 use coldq_catalog::DatasetVersion;
+use coldq_sql::{Definition, ObjectKind, is_table_macro};
 
 use super::StatementContext;
-use super::command::{Definition, ObjectKind, is_table_macro};
 use super::macros::{drops_table_macro, has_macro, remove_macro, replace_macro};
+use super::resolve_conflict;
 use crate::{Change, ClientError, QueryOptions, Result};
 
-impl ObjectKind {
-    /// Returns whether `version` has an object of this kind and name. Fails if a table has a view's name, or the reverse.
-    pub(crate) fn find_in(self, version: &DatasetVersion, name: &str) -> Result<bool> {
-        let key = name.to_ascii_lowercase();
-        let actual_kind = match self {
-            Self::Macro => return Ok(version.macros.contains_key(&key)),
-            _ if version.materializations.contains_key(&key) => Self::MaterializedView,
-            _ if version.views.contains_key(&key) => Self::View,
-            _ if version.find_table(name).is_some() => Self::Table,
-            _ => return Ok(false),
-        };
-        if actual_kind != self {
-            return Err(ClientError::Planning(format!("`{name}` is a {actual_kind}, not a {self}")));
-        }
-        Ok(true)
+/// Returns whether `version` has an object of `kind` and `name`. Fails if a table has a view's name, or the reverse.
+pub(crate) fn has_shared_object(version: &DatasetVersion, kind: ObjectKind, name: &str) -> Result<bool> {
+    let key = name.to_ascii_lowercase();
+    let actual_kind = match kind {
+        ObjectKind::Macro => return Ok(version.macros.contains_key(&key)),
+        _ if version.materializations.contains_key(&key) => ObjectKind::MaterializedView,
+        _ if version.views.contains_key(&key) => ObjectKind::View,
+        _ if version.find_table(name).is_some() => ObjectKind::Table,
+        _ => return Ok(false),
+    };
+    if actual_kind != kind {
+        return Err(ClientError::Planning(format!("`{name}` is a {actual_kind}, not a {kind}")));
     }
+    Ok(true)
 }
 
 impl StatementContext<'_> {
@@ -31,9 +30,9 @@ impl StatementContext<'_> {
         definition.refuse_parameters()?;
         let edit_version = |mut version: DatasetVersion| async move {
             let key = name.to_ascii_lowercase();
-            let has_conflict = kind.find_in(&version, name)?
+            let has_conflict = has_shared_object(&version, *kind, name)?
                 && (*kind != ObjectKind::Macro || has_macro(&version.macros[&key], is_table_macro(sql)));
-            if definition.resolve_conflict(has_conflict)?.is_some() {
+            if resolve_conflict(definition, has_conflict)?.is_some() {
                 return Ok(None);
             }
             if *kind == ObjectKind::View {
@@ -52,7 +51,7 @@ impl StatementContext<'_> {
         };
         Ok(match catalog.update_version(catalog.load_version(None).await?, edit_version).await? {
             Some(number) => Change::new(format!("created {kind} `{name}`")).with_dataset_version(number),
-            None => definition.resolve_conflict(true)?.unwrap_or_default(),
+            None => resolve_conflict(definition, true)?.unwrap_or_default(),
         })
     }
 
@@ -67,7 +66,7 @@ impl StatementContext<'_> {
         let describe_absence =
             || format!("{}{kind} `{name}` does not exist", if requires_table_macro { "table " } else { "" });
         let edit_version = |mut version: DatasetVersion| async move {
-            if !kind.find_in(&version, name)?
+            if !has_shared_object(&version, kind, name)?
                 || (requires_table_macro && !has_macro(&version.macros[&name.to_ascii_lowercase()], true))
             {
                 return if may_be_missing { Ok(None) } else { Err(ClientError::Planning(describe_absence())) };

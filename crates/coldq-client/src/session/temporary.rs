@@ -3,32 +3,12 @@
 //! Workers keep no state, so each statement is planned with the definitions that it needs. A temporary table is a saved
 //! result, and a variable is a literal or a bound parameter.
 
-use coldq_sql::SessionDefinitions;
+use coldq_sql::{Definition, ObjectKind, SessionDefinitions, is_table_macro};
 use datafusion::common::ScalarValue;
 use itertools::Itertools;
 
-use super::command::{Definition, ObjectKind, is_table_macro};
 use super::macros::replace_macro;
 use crate::LocalTable;
-
-impl ObjectKind {
-    pub fn is_relation(self) -> bool {
-        matches!(self, Self::Table | Self::View)
-    }
-}
-
-impl Definition {
-    /// Tables and views share their names.
-    pub fn has_name(&self, kind: ObjectKind, name: &str) -> bool {
-        self.name.eq_ignore_ascii_case(name) && (self.kind == kind || self.kind.is_relation() && kind.is_relation())
-    }
-
-    /// A scalar macro and a table macro do not conflict.
-    fn conflicts_with(&self, other: &Self) -> bool {
-        self.has_name(other.kind, &other.name)
-            && (self.kind != ObjectKind::Macro || is_table_macro(&self.sql) == is_table_macro(&other.sql))
-    }
-}
 
 /// What a name refers to before any shared object.
 #[derive(Clone, Copy)]

@@ -9,11 +9,11 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use coldq_catalog::{PrivateVersion, ReadSet};
+use coldq_sql::{Command, ObjectKind};
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::command::{Command, ObjectKind};
 use super::temporary::TemporaryDefinitions;
 use super::{Commands, Session, StatementContext};
 use crate::write::PendingWrite;

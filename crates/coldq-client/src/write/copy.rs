@@ -3,27 +3,26 @@
 use coldq_aws::ObjectLocation;
 use coldq_catalog::{PinnedObject, find_enclosing_logs};
 use coldq_protocol::Usage;
+use coldq_sql::{CopyTo, quote_name};
 use coldq_write::{FileSink, MAX_JOINED_FILE_BYTES, Publication, WrittenFile, decode_uploaded_parts, plan_publication};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
-use super::export::Export;
+use super::export::{Destination, Export};
 use super::{Write, label_query};
 use crate::session::StatementContext;
-use crate::session::command::CopyTo;
-use crate::session::text::quote_name;
 use crate::stored_order::{find_pending_query, preserve_row_order};
 use crate::units::format_dollars;
 use crate::{Change, ClientError, Result, RunningQuery, format_bytes};
 
-impl CopyTo {
-    /// Returns each destination with its sources. Names sort in row order.
+impl Destination {
+    /// Returns the location of each file with its sources. Names sort in row order.
     fn assign_files(
         &self,
         files: &[WrittenFile],
         file_stem: &str,
     ) -> Result<(Vec<ObjectLocation>, Vec<Vec<PinnedObject>>)> {
-        if self.is_one_file() {
+        if self.is_one_file {
             let byte_count = files.iter().map(|file| file.object.size).sum();
             if byte_count > MAX_JOINED_FILE_BYTES {
                 let [size, limit] = [byte_count, MAX_JOINED_FILE_BYTES].map(format_bytes);
@@ -33,16 +32,16 @@ impl CopyTo {
             return Ok((vec![self.url.clone()], vec![files.iter().map(|file| file.object.clone()).collect()]));
         }
         let assign_file = |(index, file): (usize, &WrittenFile)| {
-            let destination = self.url.join(&format!("{}{file_stem}_{index:07}.parquet", file.partition_path));
-            (destination, vec![file.object.clone()])
+            let location = self.url.join(&format!("{}{file_stem}_{index:07}.parquet", file.partition_path));
+            (location, vec![file.object.clone()])
         };
         Ok(files.iter().enumerate().map(assign_file).collect())
     }
 }
 
 impl StatementContext<'_> {
-    async fn check_destination(&self, copy: &CopyTo) -> Result<()> {
-        let prefix = if copy.is_one_file() { copy.url.clone() } else { copy.url.join("") };
+    async fn check_destination(&self, destination: &Destination) -> Result<()> {
+        let prefix = if destination.is_one_file { destination.url.clone() } else { destination.url.join("") };
         let deployment = &self.connection.deployment;
         let own_prefixes = [
             self.connection.get_catalog().get_root().clone(),
@@ -54,19 +53,20 @@ impl StatementContext<'_> {
             (0..deployment.scratch_bucket_count).map(|index| deployment.locate_scratch_prefix(index));
         let mut own_prefixes = own_prefixes.into_iter().chain(scratch_prefixes);
         if own_prefixes.any(|own| own.bucket == prefix.bucket && prefix.key.starts_with(&own.key)) {
-            return Err(copy.create_error("coldq keeps its own records there"));
+            return Err(destination.create_error("coldq keeps its own records there"));
         }
         let store = self.connection.cloud.store.as_ref();
-        let file = if copy.is_one_file() { copy.url.clone() } else { copy.url.join("data_") };
-        let (status, logs) = futures::join!(copy.check_existing_files(store), find_enclosing_logs(store, &file));
+        let file = if destination.is_one_file { destination.url.clone() } else { destination.url.join("data_") };
+        let (status, logs) = futures::join!(destination.check_existing_files(store), find_enclosing_logs(store, &file));
         if let Some(log) = logs?.first() {
-            return Err(copy.create_error(&format!("it is in {log}, and coldq does not write it")));
+            return Err(destination.create_error(&format!("it is in {log}, and coldq does not write it")));
         }
         status
     }
 
     pub(crate) async fn copy_rows(&self, copy: CopyTo) -> Result<Change> {
-        self.options.create_deadline(self.watcher).run_step(self.check_destination(&copy)).await?;
+        let destination = Destination::new(&copy);
+        self.options.create_deadline(self.watcher).run_step(self.check_destination(&destination)).await?;
         let (connection, partition_columns) = (&self.connection, copy.partition_columns.clone());
         let query = match partition_columns.iter().map(|name| quote_name(name)).join(", ") {
             keys if keys.is_empty() => copy.query.clone(),
@@ -86,7 +86,7 @@ impl StatementContext<'_> {
         let statement =
             connection.prepare_query(&sql, &preserve_row_order(&self.options), None, Some(&sink), self.watcher).await?;
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
-        let commit = self.export_files(&copy, &mut write).await;
+        let commit = self.export_files(&copy, &destination, &mut write).await;
         write.finish_write(&format!("`{}`", copy.url), commit.map(|()| None)).await
     }
 
@@ -102,19 +102,19 @@ impl StatementContext<'_> {
         Err(ClientError::CostLimit { estimate, limit_dollars })
     }
 
-    async fn export_files(&self, copy: &CopyTo, write: &mut Write) -> Result<()> {
+    async fn export_files(&self, copy: &CopyTo, destination: &Destination, write: &mut Write) -> Result<()> {
         if write.count_rows() == 0 && !copy.partition_columns.is_empty() {
             return Ok(());
         }
         let (connection, deadline) = (&self.connection.with_new_meter(), write.deadline.clone());
         // Names sort after those of earlier statements.
         let file_stem = format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), rand::random::<u32>());
-        let (destinations, sources) = copy.assign_files(&write.files, &file_stem)?;
+        let (locations, sources) = destination.assign_files(&write.files, &file_stem)?;
         let spent_dollars = write.result.report.statistics.cost_dollars;
-        self.check_publication_cost(spent_dollars, destinations.len())?;
-        let mut export = Export::new(copy, &file_stem, write, connection, &deadline);
+        self.check_publication_cost(spent_dollars, locations.len())?;
+        let mut export = Export::new(destination, &file_stem, write, connection, &deadline);
         let publish_files = async {
-            let uploads = export.create_uploads(&destinations).await?;
+            let uploads = export.create_uploads(&locations).await?;
             deadline.run_step(connection.record_uploads(&write.directory, &uploads)).await?;
             let publications =
                 sources.into_iter().zip(uploads).map(|(sources, upload)| Publication { sources, upload });
@@ -124,7 +124,7 @@ impl StatementContext<'_> {
             request.is_write = true;
             request.planning_usage = connection.get_usage();
             // The completions follow the query.
-            request.planning_usage.write_request_count += destinations.len() as u64;
+            request.planning_usage.write_request_count += locations.len() as u64;
             request.cost_limit_dollars = Some(self.options.max_cost_dollars - spent_dollars);
             deadline.check_can_continue()?;
             let query = RunningQuery::new(connection.clone(), connection.queries.submit_query(request, &graph).await?);

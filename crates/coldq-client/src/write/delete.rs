@@ -11,13 +11,13 @@ use arrow::datatypes::DataType;
 use coldq_catalog::{CatalogError, DatasetVersion, SelectedRows, TableChange, TableRecord};
 use coldq_protocol::QueryId;
 use coldq_scan::ParquetTable;
-use coldq_sql::DeleteTarget;
+use coldq_sql::{Delete, DeleteTarget, ObjectKind};
 use datafusion::error::DataFusionError;
 use futures::TryStreamExt;
 
 use super::{Write, describe_failure, label_query};
 use crate::session::StatementContext;
-use crate::session::command::{Delete, ObjectKind};
+use crate::session::shared::has_shared_object;
 use crate::{Change, ClientError, PreparedStatement, QueryCost, QueryOptions, QueryResult, Result, format_count};
 
 /// A statement whose inputs change before its commit runs again, up to this many times in all.
@@ -53,7 +53,7 @@ impl StatementContext<'_> {
             )));
         }
         let version = catalog.load_version(None).await?;
-        ObjectKind::Table.find_in(&version, name)?;
+        has_shared_object(&version, ObjectKind::Table, name)?;
         let stored_table =
             version.find_table(name).cloned().ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
         stored_table.check_is_writable()?;

@@ -12,17 +12,26 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use coldq_aws::{CloudErrorKind, MultipartUpload, ObjectLocation, ObjectStore, UploadedPart};
 use coldq_catalog::{CatalogError, Deadline, EXPORT_MARKER_STEM};
+use coldq_sql::CopyTo;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 
 use super::Write;
 use super::export_requests::{CONCURRENT_FILE_COUNT, CloudResult, ExportRequests};
-use crate::session::command::CopyTo;
 use crate::{ClientError, Connection, Result};
 
-impl CopyTo {
-    pub(super) fn is_one_file(&self) -> bool {
-        self.partition_columns.is_empty() && self.url.key.to_lowercase().ends_with(".parquet")
+/// Where a `COPY` writes.
+pub(super) struct Destination {
+    pub url: ObjectLocation,
+    /// False for a directory.
+    pub is_one_file: bool,
+    may_append: bool,
+}
+
+impl Destination {
+    pub fn new(copy: &CopyTo) -> Self {
+        let is_one_file = copy.partition_columns.is_empty() && copy.url.key.to_lowercase().ends_with(".parquet");
+        Self { url: copy.url.clone(), is_one_file, may_append: copy.may_append }
     }
 
     pub(super) fn create_error(&self, cause: &str) -> ClientError {
@@ -31,11 +40,11 @@ impl CopyTo {
 
     /// Returns the key for which statements without `APPEND` compete.
     fn locate_exclusive_claim(&self) -> ObjectLocation {
-        if self.is_one_file() { self.url.clone() } else { self.url.join(&format!("{EXPORT_MARKER_STEM}.parquet")) }
+        if self.is_one_file { self.url.clone() } else { self.url.join(&format!("{EXPORT_MARKER_STEM}.parquet")) }
     }
 
     fn describe_existing_claim(&self) -> ClientError {
-        if self.is_one_file() {
+        if self.is_one_file {
             return self.create_error("it exists already, and coldq overwrites no file");
         }
         let marker = self.locate_exclusive_claim();
@@ -57,7 +66,7 @@ impl CopyTo {
         let claim = self.locate_exclusive_claim();
         if store.list_page(&claim, None, 1).await?.objects.iter().any(|object| object.key == claim.key) {
             return Err(self.describe_existing_claim());
-        } else if !self.is_one_file() && !self.may_append {
+        } else if !self.is_one_file && !self.may_append {
             self.check_directory_is_empty(store).await?;
         }
         Ok(())
@@ -96,7 +105,7 @@ async fn run_until_error<T>(requests: Vec<impl Future<Output = Result<T>>>) -> (
 }
 
 pub(super) struct Export<'a> {
-    copy: &'a CopyTo,
+    destination: &'a Destination,
     connection: &'a Connection,
     requests: ExportRequests<'a>,
     /// From this time the history shows that the statement has ended, so a user may delete what the marker names.
@@ -116,20 +125,20 @@ pub(super) struct Export<'a> {
 impl<'a> Export<'a> {
     /// `file_stem` is unique, and starts the name of each file in a directory.
     pub fn new(
-        copy: &'a CopyTo,
+        destination: &'a Destination,
         file_stem: &str,
         write: &Write,
         connection: &'a Connection,
         deadline: &'a Deadline,
     ) -> Self {
-        let marker = match copy.may_append {
-            true => copy.url.join(&format!("{EXPORT_MARKER_STEM}_{file_stem}.parquet")),
-            false => copy.locate_exclusive_claim(),
+        let marker = match destination.may_append {
+            true => destination.url.join(&format!("{EXPORT_MARKER_STEM}_{file_stem}.parquet")),
+            false => destination.locate_exclusive_claim(),
         };
         let placeholder = format!(
             "A COPY statement of coldq is writing to {}, or was killed. If `coldq history` shows that its query {} no \
             longer runs, delete any files there whose names start with {file_stem}, and then {marker}.\n",
-            copy.url, write.result.report.record.query_id
+            destination.url, write.result.report.record.query_id
         );
         let requests = ExportRequests {
             store: connection.cloud.store.as_ref(),
@@ -141,11 +150,11 @@ impl<'a> Export<'a> {
             has_unanswered_put: AtomicBool::new(false),
         };
         Self {
-            copy,
+            destination,
             connection,
             requests,
             deadline_unix_ms: write.result.report.record.deadline_unix_ms,
-            marker: (!copy.is_one_file()).then_some(marker),
+            marker: (!destination.is_one_file).then_some(marker),
             marker_etag: None,
             reserved_files: Vec::new(),
             placeholder_etags: Vec::new(),
@@ -154,28 +163,31 @@ impl<'a> Export<'a> {
     }
 
     /// Creates the marker and the placeholders of a directory.
-    async fn reserve_files(&mut self, destinations: &[ObjectLocation]) -> Result<()> {
+    async fn reserve_files(&mut self, locations: &[ObjectLocation]) -> Result<()> {
         let Some(marker) = &self.marker else { return Ok(()) };
-        let (copy, requests) = (self.copy, &self.requests);
+        let (destination, requests) = (self.destination, &self.requests);
         self.uploads = vec![requests.create_upload(marker).await?];
-        self.marker_etag =
-            Some(requests.create_marker(&self.uploads[0]).await.map_err(|error| copy.describe_claim_error(error))?);
+        self.marker_etag = Some(
+            requests.create_marker(&self.uploads[0]).await.map_err(|error| destination.describe_claim_error(error))?,
+        );
         self.uploads.clear();
-        if !copy.may_append && !requests.deadline.run_step(copy.check_directory_is_empty(requests.store)).await? {
-            return Err(copy.create_error("the store does not list the objects that are stored there"));
+        if !destination.may_append
+            && !requests.deadline.run_step(destination.check_directory_is_empty(requests.store)).await?
+        {
+            return Err(destination.create_error("the store does not list the objects that are stored there"));
         }
-        self.reserved_files = destinations.to_vec();
-        let creations = destinations.iter().map(|destination| requests.create_placeholder(destination)).collect();
+        self.reserved_files = locations.to_vec();
+        let creations = locations.iter().map(|location| requests.create_placeholder(location)).collect();
         let status;
         (self.placeholder_etags, status) = run_until_error(creations).await;
         status
     }
 
-    /// Returns an upload for each of `destinations`. Call [`Self::finish_export`] even after an error.
-    pub async fn create_uploads(&mut self, destinations: &[ObjectLocation]) -> Result<Vec<MultipartUpload>> {
+    /// Returns an upload for each of `locations`. Call [`Self::finish_export`] even after an error.
+    pub async fn create_uploads(&mut self, locations: &[ObjectLocation]) -> Result<Vec<MultipartUpload>> {
         // S3 orders a key's writes by the start of an upload, so a later placeholder could hide the file.
-        self.reserve_files(destinations).await?;
-        let creations = destinations.iter().map(|destination| self.requests.create_upload(destination)).collect();
+        self.reserve_files(locations).await?;
+        let creations = locations.iter().map(|location| self.requests.create_upload(location)).collect();
         let status;
         (self.uploads, status) = run_until_error(creations).await;
         status.map(|()| self.uploads.clone())
@@ -189,7 +201,7 @@ impl<'a> Export<'a> {
         }
         if self.marker.is_none() {
             let publication = self.requests.publish_file(&self.uploads[0], &parts[0], None).await;
-            return publication.map_err(|error| self.copy.describe_claim_error(error));
+            return publication.map_err(|error| self.destination.describe_claim_error(error));
         }
         let mut publications = itertools::izip!(&self.uploads, parts, &self.placeholder_etags)
             .map(|(upload, part, etag)| self.requests.publish_file(upload, part, Some(etag)))
@@ -207,14 +219,14 @@ impl<'a> Export<'a> {
             if let Ok(None) = self.requests.limit_cleanup(self.requests.find_placeholder_etag(marker)).await {
                 return Ok(());
             }
-            self.requests.delete_marker(marker, etag, !self.copy.may_append).await
+            self.requests.delete_marker(marker, etag, !self.destination.may_append).await
         };
         let deletion: CloudResult<()> = delete_objects.await;
         deletion.map_err(|cause| format!("deleting it failed: {cause}; if `{marker}` exists, it names its files"))
     }
 
     fn describe_unknown_outcome(&self, cause: String) -> ClientError {
-        ClientError::CopyUnknown { url: self.copy.url.clone(), cause }
+        ClientError::CopyUnknown { url: self.destination.url.clone(), cause }
     }
 
     /// Frees the storage of the parts, or leaves that to `gc`.
@@ -247,7 +259,9 @@ impl<'a> Export<'a> {
                 self.describe_unknown_outcome(format!("no row was kept, but {consequence}: {error}"))
             }
             // No worker can publish a file, whatever the query's outcome is.
-            Ok(()) if error.is_outcome_unknown() => self.copy.create_error(&format!("no file was kept: {error}")),
+            Ok(()) if error.is_outcome_unknown() => {
+                self.destination.create_error(&format!("no file was kept: {error}"))
+            }
             Ok(()) => error,
         }
     }

@@ -12,6 +12,7 @@ use arrow::datatypes::DataType;
 use coldq_catalog::{
     Catalog, CatalogError, DataFile, DatasetVersion, Part, TableColumn, TableFiles, TableOrder, TableRecord, TableState,
 };
+use coldq_sql::quote_name;
 use coldq_write::FileSink;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -21,7 +22,6 @@ use super::optimize_units::{Unit, divide_into_units};
 use super::part_commits::PartCommitter;
 use super::step_window::StepWindow;
 use super::{Write, label_query};
-use crate::session::text::quote_name;
 use crate::{
     Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryResult, QueryWatcher, Result, format_bytes,
     format_count,

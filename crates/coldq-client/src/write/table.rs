@@ -2,12 +2,13 @@
 
 use coldq_catalog::{Catalog, CatalogError, DatasetVersion, TableChange};
 use coldq_encoding::{SubstitutedTypes, get_storage_schema};
-use coldq_sql::InsertTarget;
+use coldq_sql::{Definition, Insert, InsertTarget, ObjectKind};
 use coldq_write::FileSink;
 
 use super::{Write, check_columns, label_query};
 use crate::session::StatementContext;
-use crate::session::command::{Definition, Insert, ObjectKind};
+use crate::session::resolve_conflict;
+use crate::session::shared::has_shared_object;
 use crate::stored_order::preserve_row_order;
 use crate::{Change, ClientError, QueryOptions, Result};
 
@@ -24,7 +25,9 @@ impl Write {
         check_columns(&format!("table `{name}`"), &names, &expected_names)?;
         let edit_version = |mut version: DatasetVersion| async move {
             // Replacing a table that changed meanwhile would lose rows whose insertion was confirmed.
-            if version.find_table(name) != base.find_table(name) || ObjectKind::Table.find_in(&version, name).is_err() {
+            if version.find_table(name) != base.find_table(name)
+                || has_shared_object(&version, ObjectKind::Table, name).is_err()
+            {
                 return Result::Ok(None);
             }
             catalog.check_write_is_live(&self.directory).await?;
@@ -62,7 +65,7 @@ impl StatementContext<'_> {
     pub(crate) async fn create_table(&self, definition: &Definition) -> Result<Change> {
         let (catalog, name) = (self.get_catalog(), &definition.name);
         let base = &catalog.load_version(None).await?;
-        if let Some(change) = definition.resolve_conflict(ObjectKind::Table.find_in(base, name)?)? {
+        if let Some(change) = resolve_conflict(definition, has_shared_object(base, ObjectKind::Table, name)?)? {
             return Ok(change);
         } else if let Some(table) = base.find_table(name).filter(|table| !table.is_created()) {
             return Err(ClientError::Planning(format!(
@@ -75,7 +78,7 @@ impl StatementContext<'_> {
             self.write_new_rows(&format!("CREATE TABLE {name}"), &definition.sql, &self.options, base, None).await?;
         let commit = write.commit_new_table(base, name).await;
         if let Err(ClientError::TableChanged(_)) = commit
-            && let Ok(Some(change)) = definition.resolve_conflict(true)
+            && let Ok(Some(change)) = resolve_conflict(definition, true)
             && catalog.load_version(None).await.is_ok_and(|version| version.find_table(name).is_some())
         {
             // The statement has stored none of the rows.
@@ -88,7 +91,7 @@ impl StatementContext<'_> {
     /// Concurrent insertions into one table all succeed, in the order of their commits.
     pub(crate) async fn insert_rows(&self, Insert { table_name: name, columns, query }: Insert) -> Result<Change> {
         let version = self.get_catalog().load_version(None).await?;
-        ObjectKind::Table.find_in(&version, &name)?;
+        has_shared_object(&version, ObjectKind::Table, &name)?;
         let table = version.find_table(&name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
         table.check_is_writable()?;
         let mut options = self.options.clone();

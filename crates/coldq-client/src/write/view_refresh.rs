@@ -7,13 +7,12 @@ use std::time::Instant;
 
 use coldq_catalog::{ComputedPartitions, DatasetVersion, PartitionRange, StoredPartitions, VALUE_RANGE};
 use coldq_encoding::get_storage_schema;
-use coldq_sql::MaterializedView;
+use coldq_sql::{MaterializedView, quote_name};
 use coldq_write::FileSink;
 use itertools::Itertools;
 
 use super::label_query;
 use crate::materialized_views::ViewState;
-use crate::session::text::quote_name;
 use crate::stored_order::preserve_row_order;
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
 

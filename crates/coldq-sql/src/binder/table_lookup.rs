@@ -12,7 +12,7 @@ use super::sharing::calls_random;
 use super::suggestion::describe_candidates;
 use super::{Binder, Relation, ScopeColumn, is_same_name};
 use crate::definitions::TemporaryTable;
-use crate::parser::parse_statements;
+use crate::parser::parse_query;
 use crate::table_name::TableName;
 
 // Definitions are kept among the common table expressions, under their names with these prefixes.
@@ -68,9 +68,9 @@ impl Binder<'_> {
     /// Appends the column `ROW_ID_COLUMN`.
     fn append_row_id(&mut self, relation: Relation) -> Result<Relation> {
         let sql = format!(r##"SELECT *, row_number() OVER () - 1 AS "{ROW_ID_COLUMN}" FROM "#rows""##);
-        let [ast::Statement::Query(query)] = &parse_statements(&sql)?[..] else { unreachable!("the text is a query") };
+        let query = parse_query(&sql)?;
         self.common_tables.push(("#rows".to_owned(), relation.apply_alias(None)?));
-        let numbered_rows = self.bind_query(query);
+        let numbered_rows = self.bind_query(&query);
         self.common_tables.pop();
         numbered_rows
     }

@@ -7,15 +7,14 @@ use std::fmt::Display;
 use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, Result, not_impl_err, plan_err};
-use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, Statement, TableFactor, Visit,
     Visitor,
 };
 use itertools::Itertools;
 
-pub(super) fn check_clauses(statements: &Vec<Statement>) -> Result<()> {
-    statements.visit(&mut ClauseChecker).break_value().map_or(Ok(()), Err)
+pub(super) fn check_clauses(node: &impl Visit) -> Result<()> {
+    node.visit(&mut ClauseChecker).break_value().map_or(Ok(()), Err)
 }
 
 struct ClauseChecker;
@@ -45,7 +44,7 @@ fn require_supported(is_supported: bool, node: &impl Display) -> Result<()> {
 }
 
 /// One of two definitions with the same name would be ignored.
-fn require_unique<'n>(kind: &str, names: impl IntoIterator<Item = &'n ast::Ident>) -> Result<()> {
+pub(super) fn require_unique<'n>(kind: &str, names: impl IntoIterator<Item = &'n ast::Ident>) -> Result<()> {
     match names.into_iter().duplicates_by(|name| name.value.to_ascii_lowercase()).next() {
         Some(name) => plan_err!("the {kind} `{}` is given twice", name.value),
         None => Ok(()),
@@ -72,40 +71,6 @@ fn check_statement(statement: &Statement) -> Result<()> {
         Statement::ShowTables { .. } => {
             let text = statement.to_string().to_lowercase().replace('"', "");
             ["", " from main", " from memory", " from memory.main"].contains(&text.trim_start_matches("show tables"))
-        }
-        Statement::CreateMacro { or_replace: _, temporary: _, name: _, args, definition: _ } => {
-            return require_unique("parameter", args.iter().flatten().map(|parameter| &parameter.name));
-        }
-        Statement::CreateTable(table) if table.temporary => {
-            let builder = CreateTableBuilder::new(table.name.clone()).temporary(true).or_replace(table.or_replace);
-            let builder = builder.if_not_exists(table.if_not_exists).columns(table.columns.clone());
-            let with_data = table.with_data.filter(|clause| clause.data);
-            *table == builder.query(table.query.clone()).with_data(with_data).build()
-        }
-        Statement::CreateView(ast::CreateView {
-            or_alter,
-            or_replace: _,
-            materialized,
-            secure,
-            name: _,
-            name_before_not_exists: _,
-            columns,
-            query: _,
-            options,
-            cluster_by,
-            comment,
-            with_no_schema_binding,
-            if_not_exists: _,
-            temporary: _,
-            copy_grants,
-            to,
-            params,
-        }) => {
-            !(*or_alter || *materialized || *secure || *with_no_schema_binding || *copy_grants)
-                && *options == ast::CreateTableOptions::None
-                && cluster_by.is_empty()
-                && (comment.is_none() && to.is_none() && params.is_none())
-                && columns.iter().all(|column| column.data_type.is_none() && column.options.is_none())
         }
         _ => true,
     };

@@ -6,16 +6,17 @@
 use std::borrow::Cow;
 
 use datafusion::common::Result;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use super::describe_error;
 use super::dialect::AnalystDialect;
 
 /// A token that is neither white space nor a comment.
 #[derive(Debug)]
-pub struct LocatedToken {
+pub(crate) struct LocatedToken {
     pub token: Token,
     pub byte_offset: usize,
+    span: Span,
 }
 
 impl LocatedToken {
@@ -27,21 +28,24 @@ impl LocatedToken {
             _ => None,
         }
     }
+
+    pub(super) fn to_token_with_span(&self) -> TokenWithSpan {
+        TokenWithSpan::new(self.token.clone(), self.span)
+    }
 }
 
 /// Returns the tokens before the first error, such as an unterminated literal or comment, and that error.
-pub fn scan_tokens(sql: &str) -> (Vec<LocatedToken>, Result<()>) {
+pub(crate) fn scan_tokens(sql: &str) -> (Vec<LocatedToken>, Result<()>) {
     let sql = normalize_comment_ends(sql);
     let (tokens, status) = tokenize_prefix(&sql);
     (locate_tokens(&sql, tokens).filter(|located| !is_blank(&located.token)).collect(), status)
 }
 
 /// Returns the tokens for the parser, with each `?` numbered.
-pub(super) fn tokenize_text(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let (mut tokens, status) = tokenize_prefix(&normalize_comment_ends(sql));
-    tokens.retain(|token| !is_blank(&token.token));
+pub(super) fn tokenize_text(sql: &str) -> Result<Vec<LocatedToken>> {
+    let (mut tokens, status) = scan_tokens(sql);
     let mut max_number = 0;
-    for TokenWithSpan { token, .. } in &mut tokens {
+    for LocatedToken { token, .. } in &mut tokens {
         if let Some(number) = number_anonymous_parameter(token, &mut max_number) {
             *token = Token::Placeholder(format!("${number}"));
         }
@@ -52,7 +56,7 @@ pub(super) fn tokenize_text(sql: &str) -> Result<Vec<TokenWithSpan>> {
 /// Replaces each `?` by `$1`, `$2` and so on, so that a statement of `sql` keeps its numbers when it is parsed alone.
 pub fn number_parameters(sql: &str) -> String {
     let (mut numbered_sql, mut start, mut max_number) = (String::new(), 0, 0);
-    for LocatedToken { token, byte_offset } in scan_tokens(sql).0 {
+    for LocatedToken { token, byte_offset, .. } in scan_tokens(sql).0 {
         if let Some(number) = number_anonymous_parameter(&token, &mut max_number) {
             // The spaces keep `$1` apart from an adjacent word.
             numbered_sql += &format!("{} ${number} ", &sql[start..byte_offset]);
@@ -99,7 +103,7 @@ fn locate_tokens(sql: &str, tokens: Vec<TokenWithSpan>) -> impl Iterator<Item = 
                 location = Location::new(location.line + 1, 1);
             }
         }
-        LocatedToken { token, byte_offset: characters.offset() }
+        LocatedToken { token, byte_offset: characters.offset(), span }
     })
 }
 

@@ -6,18 +6,21 @@ mod lexer;
 mod map_types;
 mod pivot;
 mod shorthand;
+mod statement;
 mod tokens;
 
 use std::collections::BTreeSet;
 
-use datafusion::common::{DataFusionError, Result, plan_datafusion_err, plan_err};
-use datafusion::sql::sqlparser::ast::{Expr, Statement};
+use datafusion::common::{DataFusionError, Result, plan_datafusion_err};
+use datafusion::sql::sqlparser::ast::{Expr, Query, Visit};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use dialect::AnalystDialect;
-pub use lexer::{LocatedToken, number_parameters, scan_tokens};
+pub use lexer::number_parameters;
+pub(crate) use lexer::{LocatedToken, scan_tokens};
+pub(crate) use statement::{DefinitionBody, Statement, parse_statements};
 
 /// The function that holds the keys of a `PIVOT` statement, as the first select item.
 pub(crate) const PIVOT_MARKER: &str = "#pivot";
@@ -29,7 +32,6 @@ pub(crate) const PERCENT_MARKER: &str = "#percent";
 pub(crate) const SAMPLE_MARKER: &str = "#sample";
 pub(crate) const SUMMARIZE_MARKER: &str = "#summarize";
 pub(crate) const UNPACK_MARKER: &str = "#unpack";
-pub(crate) const VARIABLE_MARKER: &str = "#variable";
 
 /// The rows that `EXCLUDE` removes from a frame. The parser makes its marker the last `PARTITION BY` key.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -51,24 +53,17 @@ impl Exclusion {
     }
 }
 
-const MAX_SQL_BYTES: usize = 1 << 20;
 /// The deepest nesting of parentheses, calls and subqueries.
 const MAX_NESTING_DEPTH: usize = 100;
 /// The most operators in one chain such as `a OR b OR c`, and the most joins and set operations in a statement.
 const MAX_CHAIN_LENGTH: usize = 1000;
 
-pub(crate) fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
-    if sql.len() > MAX_SQL_BYTES {
-        return plan_err!("the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", sql.len());
-    }
-    let tokens = read_tokens(sql)?;
-    let statements = check_subqueries(&tokens).and_then(|()| create_parser(tokens).parse_statements());
-    let statements = statements.map_err(describe_error)?;
-    clauses::check_clauses(&statements).map(|()| statements)
+pub(crate) fn parse_query(sql: &str) -> Result<Box<Query>> {
+    parse_tokens(&lexer::tokenize_text(sql)?, |parser| parser.parse_query())
 }
 
 pub(crate) fn parse_expression(sql: &str) -> Result<Expr> {
-    create_parser(read_tokens(sql)?).parse_expr().map_err(describe_error)
+    parse_tokens(&lexer::tokenize_text(sql)?, |parser| parser.parse_expr())
 }
 
 /// Returns the numbers of the `?` and `$1` parameters.
@@ -76,8 +71,25 @@ pub fn list_positional_parameters(sql: &str) -> Result<BTreeSet<usize>> {
     Ok(lexer::tokenize_text(sql)?.iter().filter_map(|token| lexer::get_parameter_number(&token.token)).collect())
 }
 
-fn read_tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    tokens::rewrite_tokens(lexer::tokenize_text(sql)?).map(map_types::join_map_parameters)
+/// Fails unless `parse_node` consumes all of `tokens`, and the binder applies every clause of the node.
+fn parse_tokens<Node: Visit>(
+    tokens: &[LocatedToken],
+    parse_node: impl FnOnce(&mut Parser) -> Result<Node, ParserError>,
+) -> Result<Node> {
+    let tokens = tokens::rewrite_tokens(tokens.iter().map(LocatedToken::to_token_with_span).collect())?;
+    let tokens = map_types::join_map_parameters(tokens);
+    let node = check_subqueries(&tokens).and_then(|()| {
+        let mut parser = create_parser(tokens);
+        let node = parse_node(&mut parser)?;
+        // The rewrite has appended a semicolon.
+        if parser.consume_token(&Token::SemiColon) {
+            Ok(node)
+        } else {
+            parser.expected("end of statement", parser.peek_token())
+        }
+    });
+    let node = node.map_err(describe_error)?;
+    clauses::check_clauses(&node).map(|()| node)
 }
 
 fn create_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {

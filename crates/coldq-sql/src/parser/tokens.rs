@@ -16,7 +16,6 @@
 //! | `TIMESTAMP_NS '..'` | `('..'::TIMESTAMP_NS)` |
 //! | `f(*COLUMNS(..))`, `f(UNPACK(COLUMNS(..)))` | `f("#unpack"(..))` |
 //! | `GROUP BY *`, `ORDER BY *` | `GROUP BY ALL`, `ORDER BY ALL` |
-//! | `SET VARIABLE name` | `SET "#variable".name` |
 //! | `SELECT name: expression` | `SELECT expression AS name` |
 
 use datafusion::common::{Result, plan_err};
@@ -25,7 +24,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::dialect::AnalystDialect;
 use super::shorthand::rewrite_shorthand;
-use super::{Exclusion, MAX_CHAIN_LENGTH, MAX_NESTING_DEPTH, NOT_MATERIALIZED_MARKER, UNPACK_MARKER, VARIABLE_MARKER};
+use super::{Exclusion, MAX_CHAIN_LENGTH, MAX_NESTING_DEPTH, NOT_MATERIALIZED_MARKER, UNPACK_MARKER};
 
 /// Words that other dialects reserve, and that are plain identifiers in DuckDB.
 const UNRESERVED_KEYWORDS: &[Keyword] = &[
@@ -96,8 +95,6 @@ struct Level {
     /// Set from `WITH` up to the query that it belongs to.
     is_in_with_clause: bool,
     is_in_select_list: bool,
-    /// Set from `TEMP TABLE` or `TEMP VIEW` up to the `AS` that starts its query.
-    is_in_table_definition: bool,
     /// The alias to write when the current select item ends.
     prefix_alias: Option<Token>,
 }
@@ -170,18 +167,9 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
         }
         level.is_in_with_clause = (keyword == Keyword::WITH && !level.has_started)
             || (level.is_in_with_clause && !matches!(keyword, Keyword::SELECT | Keyword::FROM));
-        level.has_started = !(token == Token::SemiColon
-            || SET_OPERATION_KEYWORDS.contains(&keyword)
-            || (keyword == Keyword::AS && level.is_in_table_definition)
-            || (keyword == Keyword::TABLE && get_keyword(&previous) == Keyword::AS)
+        level.has_started = !(SET_OPERATION_KEYWORDS.contains(&keyword)
             || (!level.has_started && QUERY_PREFIX_KEYWORDS.contains(&keyword))
             || (!level.has_started && (get_keyword(&previous), keyword) == (Keyword::BY, Keyword::NAME)));
-        level.is_in_table_definition = (matches!(keyword, Keyword::TABLE | Keyword::VIEW)
-            && matches!(
-                get_keyword(&previous),
-                Keyword::TEMP | Keyword::TEMPORARY | Keyword::CREATE | Keyword::REPLACE
-            ))
-            || (level.is_in_table_definition && level.has_started);
         level.is_in_select_list = keyword == Keyword::SELECT || (level.is_in_select_list && !is_clause_end);
         match token {
             Token::LParen | Token::LBracket | Token::LBrace => outer_levels.push(std::mem::take(&mut level)),
@@ -232,9 +220,6 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
                 emit(Token::make_word(UNPACK_MARKER, Some('"')));
                 index += 1;
             }
-            Token::Word(_) if get_keyword(&previous) == Keyword::SET && is_word(&token, "variable") => {
-                [Token::make_word(VARIABLE_MARKER, Some('"')), Token::Period].into_iter().for_each(emit);
-            }
             Token::EscapedStringLiteral(text) => emit(Token::SingleQuotedString(text)),
             // As the name of a custom type, it keeps its spelling, which DuckDB repeats in column names.
             Token::Word(mut word)
@@ -251,7 +236,7 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
             // The sample's own `SORT BY` has no position in the text.
             Token::Word(_) if keyword == Keyword::SORT && span.start.line == 0 => emit(token),
             Token::Word(mut word)
-                if (UNRESERVED_KEYWORDS.contains(&keyword) && !level.is_in_table_definition)
+                if UNRESERVED_KEYWORDS.contains(&keyword)
                     || (previous == Token::Period && SPECIAL_FUNCTION_KEYWORDS.contains(&word.keyword))
                     || (keyword == Keyword::INTERVAL && is_interval_a_name(&previous, peek(1))) =>
             {

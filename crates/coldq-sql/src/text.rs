@@ -1,14 +1,14 @@
 //! Finds the statements of a SQL text without parsing it.
 
-use coldq_sql::{LocatedToken, scan_tokens};
+use datafusion::common::Result;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use crate::Result;
+use crate::parser::{LocatedToken, scan_tokens};
 
 /// Fails if the text ends inside a literal or a block comment.
-pub(super) fn tokenize_sql(sql: &str) -> Result<Vec<LocatedToken>> {
+pub(crate) fn tokenize_sql(sql: &str) -> Result<Vec<LocatedToken>> {
     let (tokens, status) = scan_tokens(sql);
-    Ok(status.map(|()| tokens)?)
+    status.map(|()| tokens)
 }
 
 /// Returns true for statements that end with `;`, and for nothing but comments.
@@ -21,7 +21,7 @@ pub fn is_complete_sql(sql: &str) -> bool {
 pub fn split_statements(sql: &str) -> Vec<&str> {
     let ((tokens, status), mut statements) = (scan_tokens(sql), Vec::new());
     let (mut start, mut has_token) = (0, false);
-    for LocatedToken { token, byte_offset } in tokens {
+    for LocatedToken { token, byte_offset, .. } in tokens {
         let is_separator = token == Token::SemiColon;
         if is_separator {
             statements.extend(has_token.then(|| &sql[start..byte_offset]));

@@ -1,15 +1,20 @@
-//! Recognizes the statements that define or write something. The queries inside them stay text.
+//! The only grammar of the statements that define or write something.
+//!
+//! Invariant: a statement has the same kind and name when the session runs it and when it is planned with a query.
+//! The queries, expressions and parameter lists inside it stay text, which [`crate::parser`] reads.
 
+mod definition;
 mod delete;
 
 use coldq_aws::ObjectLocation;
-use coldq_sql::{InsertColumns, LocatedToken, TableName, scan_tokens};
-use datafusion::common::ScalarValue;
+use datafusion::common::{DataFusionError, Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 
-use super::text::{quote_name, tokenize_sql};
-use crate::{ClientError, Result};
+pub use self::definition::{ConflictAction, Definition, ObjectKind};
+use crate::parser::{LocatedToken, scan_tokens};
+use crate::text::{quote_name, tokenize_sql};
+use crate::{InsertColumns, TableName};
 
 /// No write would enforce these, so accepting them would change a table's rows.
 const COLUMN_OPTIONS: &str =
@@ -17,64 +22,22 @@ const COLUMN_OPTIONS: &str =
 /// Such a column would be stored as a `TIMESTAMP`, and not round its values.
 const ROUNDING_TYPES: [&str; 4] = ["TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP ( 0 )", "TIMESTAMP ( 3 )"];
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ObjectKind {
-    Variable,
-    Macro,
-    Table,
-    View,
-    MaterializedView,
-}
-
-impl std::fmt::Display for ObjectKind {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::MaterializedView => formatter.write_str("materialized view"),
-            _ => formatter.write_str(&format!("{self:?}").to_lowercase()),
-        }
-    }
-}
-
-/// What `CREATE` does if the name exists.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ConflictAction {
-    Fail,
-    Replace,
-    Skip,
-}
-
-#[derive(Debug, Clone)]
-pub(crate) struct Definition {
-    pub kind: ObjectKind,
-    pub name: String,
-    pub on_conflict: ConflictAction,
-    /// `None` without `TEMP` or `PERSISTENT`.
-    pub is_temporary: Option<bool>,
-    /// A statement that defines the name before a query. For a table or a variable, its query or expression until that is
-    /// evaluated.
-    pub sql: String,
-    /// The name and value of the parameter that holds an evaluated variable.
-    pub parameter: Option<(String, ScalarValue)>,
-    /// Set for a materialized view, whose `sql` is that of a plain one.
-    pub partition_column: Option<String>,
-}
-
 #[derive(Debug)]
-pub(crate) struct Insert {
+pub struct Insert {
     pub table_name: String,
     pub columns: InsertColumns,
     pub query: String,
 }
 
 #[derive(Debug)]
-pub(crate) struct Delete {
+pub struct Delete {
     pub table_name: TableName,
     /// Selects the rows to delete from its first table.
     pub query: String,
 }
 
 #[derive(Debug)]
-pub(crate) struct CopyTo {
+pub struct CopyTo {
     pub query: String,
     pub url: ObjectLocation,
     pub partition_columns: Vec<String>,
@@ -83,7 +46,7 @@ pub(crate) struct CopyTo {
 }
 
 #[derive(Debug)]
-pub(crate) enum Command {
+pub enum Command {
     /// Anything else, which the SQL front end runs or refuses.
     Query,
     Setting,
@@ -106,8 +69,17 @@ pub(crate) enum Command {
 
 impl Command {
     pub fn parse_statement(sql: &str) -> Result<Self> {
-        let tokens = tokenize_sql(sql)?;
-        let mut parser = CommandParser { sql, tokens: &tokens };
+        Ok(Self::parse_tokens(sql, &tokenize_sql(sql)?)?.0)
+    }
+
+    /// `tokens` are those of the last statement of `sql`. Also returns those of a definition's body: its parameters,
+    /// columns, expression or query.
+    pub(crate) fn parse_tokens<'a>(sql: &'a str, tokens: &'a [LocatedToken]) -> Result<(Self, &'a [LocatedToken])> {
+        let mut parser = CommandParser { sql, tokens };
+        Ok((Self::parse_with(&mut parser)?, parser.tokens))
+    }
+
+    fn parse_with(parser: &mut CommandParser) -> Result<Self> {
         if parser.accept_words("set variable") {
             let (kind, name, on_conflict) = (ObjectKind::Variable, parser.parse_name()?, ConflictAction::Replace);
             if !parser.accept_words("to") {
@@ -148,17 +120,46 @@ impl Command {
             Ok(Self::Query)
         }
     }
+
+    /// Returns true if the statement holds only for its text when a query follows it there.
+    pub fn can_precede_query(&self) -> bool {
+        match self {
+            Self::Create(definition) => definition.can_precede_query(),
+            _ => matches!(self, Self::Setting),
+        }
+    }
+
+    /// Returns the query that the command runs on workers. `statement` is the command's text.
+    pub fn get_query<'a>(&'a self, statement: &'a str) -> Option<&'a str> {
+        match self {
+            Self::Query => Some(statement),
+            Self::Create(definition) if definition.kind == ObjectKind::Table && !self.can_precede_query() => {
+                Some(&definition.sql)
+            }
+            Self::Insert(_, insert) => Some(&insert.query),
+            Self::Delete(delete) => Some(&delete.query),
+            Self::CopyTo(copy) => Some(&copy.query),
+            _ => None,
+        }
+    }
 }
 
 /// Takes a `CREATE MACRO` statement. It is not parsed, so that one with syntax of an earlier release can be dropped.
-pub(super) fn is_table_macro(sql: &str) -> bool {
+pub fn is_table_macro(sql: &str) -> bool {
     let tokens = scan_tokens(sql).0;
-    let mut depth = 0;
-    let closing_index = tokens.iter().position(|next| {
-        depth += i32::from(next.token == Token::LParen) - i32::from(next.token == Token::RParen);
-        depth == 0 && next.token == Token::RParen
-    });
+    let Some(opening_index) = tokens.iter().position(|next| next.token == Token::LParen) else { return false };
+    let tokens = &tokens[opening_index + 1..];
+    let closing_index = find_closing_parenthesis(tokens);
     closing_index.is_some_and(|index| CommandParser { sql, tokens: &tokens[index + 1..] }.accept_words("as table"))
+}
+
+/// Returns the index of the `)` that matches a `(` before `tokens`.
+pub(crate) fn find_closing_parenthesis(tokens: &[LocatedToken]) -> Option<usize> {
+    let mut depth = 1;
+    tokens.iter().position(|next| {
+        depth += i32::from(next.token == Token::LParen) - i32::from(next.token == Token::RParen);
+        depth == 0
+    })
 }
 
 /// Returns the `CREATE MATERIALIZED VIEW` statement of the stored `sql`.
@@ -191,9 +192,19 @@ impl CommandParser<'_> {
         is_accepted
     }
 
-    fn create_error(&self, expected: &str) -> ClientError {
+    /// Removes `words` if the statement ends with them.
+    fn accept_last_words(&mut self, words: &str) -> bool {
+        let (rest, last) = self.tokens.split_at(self.tokens.len().saturating_sub(words.split(' ').count()));
+        let is_accepted = CommandParser { tokens: last, ..*self }.accept_words(words);
+        if is_accepted {
+            (self.sql, self.tokens) = (&self.sql[..last[0].byte_offset], rest);
+        }
+        is_accepted
+    }
+
+    fn create_error(&self, expected: &str) -> DataFusionError {
         let found = self.tokens.first().map_or("the end of the statement".into(), |next| format!("`{}`", next.token));
-        ClientError::Planning(format!("syntax error: expected {expected}, found {found}"))
+        plan_datafusion_err!("syntax error: expected {expected}, found {found}")
     }
 
     fn expect_words(&mut self, words: &str) -> Result<()> {
@@ -232,7 +243,7 @@ impl CommandParser<'_> {
     fn parse_new_name(&mut self, kind: ObjectKind, is_temporary: bool) -> Result<String> {
         let parts = self.parse_path()?;
         let TableName { shared_name, temporary_name, .. } = TableName::from_parts(&parts);
-        let refuse = |cause| Err(ClientError::Planning(format!("cannot create {kind} `{}`: {cause}", parts.join("."))));
+        let refuse = |cause| plan_err!("cannot create {kind} `{}`: {cause}", parts.join("."));
         let name = match temporary_name {
             Some(name) if is_temporary => name,
             Some(name) if name != shared_name => return refuse("`temp.` names a temporary object; use CREATE TEMP"),
@@ -299,9 +310,7 @@ impl CommandParser<'_> {
         let mut partition_column = None;
         let sql = match kind {
             ObjectKind::MaterializedView if is_temporary == Some(true) => {
-                return Err(ClientError::Planning(
-                    "a materialized view cannot be temporary; use CREATE TEMP TABLE".into(),
-                ));
+                return plan_err!("a materialized view cannot be temporary; use CREATE TEMP TABLE");
             }
             ObjectKind::MaterializedView => {
                 let has_columns = self.tokens.first().is_some_and(|next| next.token == Token::LParen);
@@ -310,13 +319,18 @@ impl CommandParser<'_> {
                     columns.map(|names| format!("({}) ", names.iter().map(|name| quote_name(name)).join(", ")));
                 self.expect_words("partition by")?;
                 let names = self.parse_names()?.into_iter().exactly_one();
-                partition_column =
-                    Some(names.map_err(|_| ClientError::Planning("PARTITION BY takes one column".into()))?);
+                partition_column = Some(names.map_err(|_| plan_datafusion_err!("PARTITION BY takes one column"))?);
                 self.expect_words("as")?;
                 let query = self.get_remaining_text();
                 format!("CREATE TEMP view {} {}AS {}", quote_name(&name), columns.unwrap_or_default(), query.trim_end())
             }
-            ObjectKind::Table if self.accept_words("as") => self.get_remaining_text(),
+            ObjectKind::Table if self.accept_words("as") => {
+                if self.accept_last_words("with no data") {
+                    return not_impl_err!("WITH NO DATA; LIMIT 0 gives a table without rows");
+                }
+                self.accept_last_words("with data");
+                self.get_remaining_text()
+            }
             ObjectKind::Table if self.accept_words("(") => self.parse_column_list()?,
             ObjectKind::Table => return Err(self.create_error("a list of columns, or `AS` and a query")),
             _ => format!("CREATE TEMP {kind} {} {}", quote_name(&name), self.get_remaining_text().trim_end()),
@@ -327,7 +341,7 @@ impl CommandParser<'_> {
     /// Returns the text of a column's type. The SQL front end checks it.
     fn parse_column_type(&mut self) -> Result<String> {
         if let Some(name) = ROUNDING_TYPES.into_iter().find(|name| self.accept_words(name)) {
-            return Err(ClientError::Planning(format!("a column cannot have the type {name}; use TIMESTAMP")));
+            return plan_err!("a column cannot have the type {name}; use TIMESTAMP");
         }
         let (start, mut depth) = (self.get_byte_offset(), 0);
         while let Some((LocatedToken { token, .. }, rest)) = self.tokens.split_first() {
@@ -346,9 +360,7 @@ impl CommandParser<'_> {
 
     fn refuse_column_option(&mut self) -> Result<()> {
         match COLUMN_OPTIONS.split(", ").find(|words| self.accept_words(words)) {
-            Some(words) => Err(ClientError::Planning(format!(
-                "{words} is not supported in CREATE TABLE: a column has only a name and a type"
-            ))),
+            Some(words) => plan_err!("{words} is not supported in CREATE TABLE: a column has only a name and a type"),
             None => Ok(()),
         }
     }
@@ -360,7 +372,7 @@ impl CommandParser<'_> {
             self.refuse_column_option()?;
             let name = quote_name(&self.parse_name()?);
             if !names.insert(name.to_ascii_lowercase()) {
-                return Err(ClientError::Planning(format!("CREATE TABLE lists the column {name} twice")));
+                return plan_err!("CREATE TABLE lists the column {name} twice");
             }
             columns.push(format!("CAST(NULL AS {}) AS {name}", self.parse_column_type()?));
             self.accept_words("null");
@@ -397,11 +409,7 @@ impl CommandParser<'_> {
         if !self.accept_words("(") {
             return Ok(format!("FROM {}", self.parse_path()?.iter().map(|part| quote_name(part)).join(".")));
         }
-        let mut depth = 1;
-        let closing_index = self.tokens.iter().position(|next| {
-            depth += i32::from(next.token == Token::LParen) - i32::from(next.token == Token::RParen);
-            depth == 0
-        });
+        let closing_index = find_closing_parenthesis(self.tokens);
         let start = self.get_byte_offset();
         self.tokens = &self.tokens[closing_index.unwrap_or(self.tokens.len())..];
         let query = self.sql[start..self.get_byte_offset()].to_owned();
@@ -414,7 +422,7 @@ impl CommandParser<'_> {
     }
 
     fn parse_copy(&mut self) -> Result<CopyTo> {
-        let refuse = |message: String| ClientError::Planning(format!("cannot run COPY: {message}"));
+        let refuse = |message: String| plan_datafusion_err!("cannot run COPY: {message}");
         let query = self.parse_copy_source()?;
         self.expect_words("to")?;
         let url = self.parse_name()?.parse::<ObjectLocation>();

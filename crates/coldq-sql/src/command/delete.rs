@@ -1,11 +1,11 @@
 //! Rewrites `[WITH ...] DELETE FROM table [[AS] alias] [USING ...] [WHERE ...]` as a query. Parameters keep their order.
 
-use coldq_sql::TableName;
+use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::{CommandParser, Delete};
-use crate::session::text::quote_name;
-use crate::{ClientError, Result};
+use crate::TableName;
+use crate::text::quote_name;
 
 const CLAUSE_KEYWORDS: [&str; 3] = ["using", "where", "returning"];
 
@@ -52,7 +52,7 @@ impl<'a> CommandParser<'a> {
         if condition.is_empty() {
             return Err(self.create_error("a condition"));
         } else if self.accept_words("returning") {
-            return Err(ClientError::Planning("RETURNING is not supported; select the rows before the DELETE".into()));
+            return plan_err!("RETURNING is not supported; select the rows before the DELETE");
         }
         self.expect_end()?;
         Ok(Delete { table_name, query: format!("{with_clause}SELECT * FROM {tables} WHERE ({condition}\n)") })
