@@ -57,6 +57,7 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "analysts": ticks.measure_concurrent_analysts,
     "large-scan": ticks.measure_large_scan,
     "optimize": optimize.measure_optimize,
+    "optimized": optimize.measure_optimized_queries,
     "start-trino": trino.start_trino,
     "prepare-trino": trino.prepare_trino,
     "trino": trino.measure_trino,

@@ -220,7 +220,7 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     limits = json.loads((tmp_path / "limits.json").read_text())
     assert [(limits[name]["machines"], limits[name]["total_mb_per_s"] > 0) for name in PROBES] == [(3, True)] * 4
     run_counts = {"benchmark": 3, "analysts": 5, "launch": 1, "tpch": 3, "scale": 5, "scale-analysts": 5, "archive": 2}
-    run_counts |= {"large-scan": 1, "optimize": 6}
+    run_counts |= {"large-scan": 1, "optimize": 6, "optimized": 3}
     for name, run_count in run_counts.items():
         rows = json.loads((tmp_path / f"runs/main-{name}/report.json").read_text())["classes"]
         assert [sum(row[key] for row in rows) for key in ("runs", "misses", "unchecked")] == [run_count, 0, 0]

@@ -19,7 +19,7 @@ pub struct CloudOptions {
     /// Holds the nodes' data and logs, and receives nodes.json, env and loader.env.
     #[arg(long)]
     pub directory: PathBuf,
-    /// standard, fault-free, zero-latency, chaos, throttled, reused, single-partition, or the path of a profile file.
+    /// standard, fault-free, zero-latency, chaos, throttled, reused, single-partition, aws-default, or the path of a profile file.
     #[arg(long, default_value = "standard")]
     pub profile: String,
     /// Seed of the injected latencies and faults.
