@@ -39,7 +39,7 @@ pub struct StoreStatus {
     pub unreachable_store_nodes: Vec<String>,
     /// By address, according to their peers.
     pub impaired_store_nodes: BTreeMap<String, Impairment>,
-    /// Unreachable, still catching up, or unable to reach a leader.
+    /// Unreachable, still catching up, not a voter according to a peer, or unable to reach a leader.
     pub unready_index_nodes: BTreeSet<String>,
     /// These leave their groups to other leaders.
     pub slow_index_nodes: BTreeSet<String>,
@@ -128,15 +128,22 @@ impl StoreAdmin {
             let peer = self.store_peers.get(usize::from(node));
             status.impaired_store_nodes.extend(peer.map(|peer| (peer.address.clone(), impairment)));
         }
-        for (node, replica) in replica_statuses.into_iter().flatten() {
-            let address = &self.index.topology.get_addresses(Role::Index)[usize::from(node)];
-            if !replica.as_ref().is_some_and(|replica| replica.is_voting && replica.unreachable_leader.is_none()) {
-                status.unready_index_nodes.insert(address.clone());
+        for replicas in &replica_statuses {
+            let group = Vec::from_iter(replicas.iter().filter_map(|(_, replica)| replica.as_ref()));
+            for (node, replica) in replicas {
+                let address = &self.index.topology.get_addresses(Role::Index)[usize::from(*node)];
+                if !replica.as_ref().is_some_and(|replica| {
+                    replica.is_voting && replica.unreachable_leader.is_none() && replica.is_counted_by_peers(&group)
+                }) {
+                    status.unready_index_nodes.insert(address.clone());
+                }
+                if replica.as_ref().is_some_and(|replica| replica.is_slow) {
+                    status.slow_index_nodes.insert(address.clone());
+                }
+                status
+                    .index_recovery_waits
+                    .extend(replica.iter().filter_map(|replica| replica.wait_description.clone()));
             }
-            if replica.as_ref().is_some_and(|replica| replica.is_slow) {
-                status.slow_index_nodes.insert(address.clone());
-            }
-            status.index_recovery_waits.extend(replica.and_then(|replica| replica.wait_description));
         }
         for (peer, counts) in self.store_peers.iter().zip(node_counts) {
             let Some(NodeCounts { requests, blocks }) = counts else {

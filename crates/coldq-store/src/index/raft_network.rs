@@ -100,8 +100,10 @@ impl From<AppendRefusal> for AppendError<RaftTypes> {
 #[derive(Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub raft_id: RaftId,
-    /// The replica has caught up after its start, and counts towards the quorum.
+    /// The replica has caught up after its start, and its own log names it as a voter.
     pub is_voting: bool,
+    /// The voters in the replica's log with which it exchanges Raft messages.
+    pub verified_voters: Vec<RaftId>,
     /// The replica's own log does not name it as a voter.
     pub is_learner: bool,
     /// The node has replaced a damaged replica of the group, so an empty log does not mean that the group is new.
@@ -116,6 +118,18 @@ pub struct ReplicaStatus {
     pub wait_description: Option<String>,
     pub last_log_id: Option<LogIdOf<RaftTypes>>,
     pub vote: Option<VoteOf<RaftTypes>>,
+}
+
+impl ReplicaStatus {
+    /// Returns whether the replica can form a quorum with each voting replica of `group`. Its own `is_voting` does not
+    /// show that after an accepted loss, which removes an absent replica from the voters without its knowledge.
+    pub fn is_counted_by_peers(&self, group: &[&Self]) -> bool {
+        let is_excluded_by =
+            |replica: &Self, peer: &Self| peer.is_voting && !peer.verified_voters.contains(&replica.raft_id);
+        let peers = || group.iter().filter(|peer| peer.raft_id != self.raft_id);
+        // A peer that the third replica excludes has an obsolete membership.
+        peers().all(|peer| !is_excluded_by(self, peer) || peers().any(|other| is_excluded_by(peer, other)))
+    }
 }
 
 /// A group's connections to its other replicas.

@@ -195,10 +195,12 @@ impl Replica {
             // A damaged replica answers until its files have been replaced.
             && self.damage.get_cause().is_none();
         let is_learner = !membership.voter_ids().any(|id| id == raft_id);
+        let is_verified = |&id: &RaftId| self.network.check_peer_is_verified(get_node_index(id)).is_ok();
         let is_disk_stalled = self.is_disk_stalled();
         ReplicaStatus {
             raft_id,
             is_voting,
+            verified_voters: membership.voter_ids().filter(is_verified).collect(),
             is_learner,
             is_slow: is_disk_stalled || self.is_slow(),
             is_disk_stalled,

@@ -12,8 +12,9 @@ use crate::support::samples::*;
 use crate::support::*;
 
 /// Returns a cluster in which only the paused `current_node` has the samples `new`, and all have the samples `old`.
-async fn start_with_one_current_replica([current_node, restored_node, lagging_node]: [Node; 3]) -> Result<Cluster> {
-    let mut cluster = Cluster::start(ClusterOptions::default()).await?;
+async fn start_with_one_current_replica(nodes: [Node; 3], options: ClusterOptions) -> Result<Cluster> {
+    let [current_node, restored_node, lagging_node] = nodes;
+    let mut cluster = Cluster::start(options).await?;
     let backup_directory = tempfile::tempdir()?;
     write_samples(&cluster, 0, "old").await?;
     cluster.kill_node(restored_node)?;
@@ -37,7 +38,7 @@ async fn start_with_one_current_replica([current_node, restored_node, lagging_no
 #[tokio::test]
 async fn restored_and_lagging_replicas_wait_for_the_current_one() -> Result<()> {
     let check_assignment = async |nodes: [Node; 3]| {
-        let cluster = start_with_one_current_replica(nodes).await?;
+        let cluster = start_with_one_current_replica(nodes, ClusterOptions::default()).await?;
         let expected_text = format!("waits for {}", cluster.get_address(nodes[0]));
 
         let result = cluster.create_client(0).get_object(&list_samples("new")[1].0, GetOptions::default()).await;
@@ -58,7 +59,7 @@ async fn restored_and_lagging_replicas_wait_for_the_current_one() -> Result<()> 
 
 #[tokio::test]
 async fn replica_that_returns_after_an_accepted_loss_is_rebuilt() -> Result<()> {
-    let mut cluster = start_with_one_current_replica([0, 1, 2].map(Node::Index)).await?;
+    let mut cluster = start_with_one_current_replica([0, 1, 2].map(Node::Index), ClusterOptions::default()).await?;
 
     assert_eq!(cluster.admin.accept_index_loss().await?, [0, 1, 2]);
 
@@ -74,6 +75,24 @@ async fn replica_that_returns_after_an_accepted_loss_is_rebuilt() -> Result<()> 
     assert_eq!(cluster.create_client(1).list_objects(&locate_key("")).await?.len(), 2 * list_samples("").len());
     write_samples(&cluster, 0, "new").await?;
     verify_samples(&cluster, 1, "new").await
+}
+
+/// The returning node's own logs still name it as a voter.
+#[tokio::test]
+async fn replica_that_returns_after_an_accepted_loss_is_unready_until_its_peers_count_it() -> Result<()> {
+    let (node, options) = (Node::Index(0), ClusterOptions { supports_partitions: true, ..Default::default() });
+    let mut cluster = start_with_one_current_replica([0, 1, 2].map(Node::Index), options).await?;
+    assert_eq!(cluster.admin.accept_index_loss().await?, [0, 1, 2]);
+    write_samples(&cluster, 0, "later").await?;
+    cluster.network.isolate_nodes(&[node]);
+
+    cluster.signal_node(node, Signal::SIGCONT)?;
+
+    assert!(cluster.admin.get_status().await.unready_index_nodes.contains(cluster.get_address(node)));
+    cluster.network.isolate_nodes(&[]);
+    cluster.wait_until_healthy().await?;
+    cluster.destroy_node(Node::Index(2))?;
+    verify_samples(&cluster, 1, "later").await
 }
 
 #[tokio::test]

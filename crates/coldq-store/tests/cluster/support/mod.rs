@@ -290,7 +290,10 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         for node in self.list_nodes() {
             let _ = self.kill_node(node);
-            self.read_log(node).lines().take(100).for_each(|line| eprintln!("{node:?}: {line}"));
+            // A node that resumes after a pause logs every connection that has timed out meanwhile.
+            let log = self.read_log(node);
+            let lines = log.lines().filter(|line| !line.contains("refused a peer: early eof"));
+            lines.take(100).for_each(|line| eprintln!("{node:?}: {line}"));
         }
     }
 }
