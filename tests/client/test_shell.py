@@ -243,6 +243,8 @@ def test_no_statement_starts_before_the_editor_has_read_up_to_ctrl_c(open_shell,
     with (tmp_path / "script.sql").open("w"):
         # Each Ctrl-L repaints the line. That output blocks the editor before Ctrl-C until this test reads it.
         shell.send(f"SELECT 1 AS n;\r{'x' * 3000}{chr(12) * 2000}\x03")
+        # The kernel fills the terminal's queue asynchronously, so the command must not end before this echo.
+        shell.expect_exact("AS n;")
     shell.send("SELECT 0 AS n;\r")
     shell.expect_exact('{"n":0}')
     assert '{"n":1}' not in shell.before and "cancelled" not in shell.before
