@@ -62,3 +62,31 @@ read again from the store, and all were right. Trino's `exchange_compression` wa
 **Question:** on a real day of 2.9 billion quotes, how much faster is cold coldq than a warm Trino on the same machines, store and files, with both engines' answers checked? One machine cannot
 answer it, since the last comparison's scans waited for the network. Eight machines are the fewest whose disks hold the day in two forms, with two copies and a shuffle's scratch.
 The queries are the eight scans and every fourth join or shuffle by name, since each of those may take Trino minutes.
+
+Commit 1bd77706 and Trino 434, `standard`, default options, on eight machines of eight cores and 32 GiB, and a client of four. The phases were those of the [manual](../docs/benchmark.md#an-always-on-trino-cluster), with
+`--real-size --days 1 --symbols 26000 --seed 31 --layouts arrival --timeout 180 --runs 1`. The run cost 39 core-hours. Trino ran once, between coldq's first and second run. The machines' speed varied, as coldq's second run shows.
+
+| Query | Trino, s | coldq's three runs, s | coldq on sorted files, s | CPU s: Trino, coldq |
+|---|---|---|---|---|
+| `daily_bid_bars` | 46.7 | 9.8, 20.1, 11.3 | 9.3 | 1,684, 217 |
+| `feed_latency` | 12.8 | 6.7, 11.7, 6.6 | 7.7 | 325, 59 |
+| `largest_late_quotes` | 15.2 | 14.9, 23.1, 13.5 | 9.4 | 246, 114 |
+| `message_rate` | 5.9 | 7.2, 8.7, 6.6 | 6.1 | 164, 62 |
+| `most_traded` | 2.1 | 1.5, 2.4, 1.9 | 1.1 | 42, 9 |
+| `quote_quality` | 17.8 | 17.8, 23.9, 15.4 | 10.8 | 573, 222 |
+| `sector_liquidity` | 33.9 | 15.4, 20.0, 18.3 | 8.9 | 1,222, 377 |
+| `spread_by_symbol` | 27.1 | 12.7, 17.7, 11.9 | 4.8 | 855, 227 |
+| Trino's time over coldq's, geometric mean | | 1.63, 1.08, 1.60 | 2.33 | |
+| `same_microsecond_quotes`, a join | 69.2 | 13.7 | | 1,900, 558 |
+| `price_improvement`, an ASOF join | Out of memory | 21.6 | | 649 |
+| `distinct_timestamps` | Over 180 | 27.1 | | 493 |
+| `top_symbol_order_imbalance` | Over 180 | 6.5 | | 81 |
+| `bid_value_distribution` | Out of memory | 30.3 | | 647 |
+
+Every answer of both engines equals DuckDB's, except that DuckDB ran out of memory on `same_microsecond_quotes`, where the two engines' answers equal each other. Trino had no spilling and 17.6 GB for a query on each
+machine, and both of its memory errors come from a window's input.
+
+- **The scans still wait for the network.** coldq needs 0.27 of Trino's CPU time, but moves about 2.3 GB/s, or 290 MB/s for each machine, on the three scans that it only ties. Only fewer bytes help there.
+- **The sorted files are the generator's,** which has the layout of `table optimize`. That command itself failed: its shuffle nearly filled the disks, which had 14 GB free each, the index on three of the same machines lost its leaders,
+  and the query stopped at its cost limit of $5 after 160 s. It committed nothing.
+- **The generator's arrival layout has only 13 bytes a row,** against 11 when sorted, so sorting gains less than on pyarrow's files. Trino's table definitions do not fit those.
