@@ -189,6 +189,8 @@ Resources:
                 Resource:
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/data/*.parquet
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/manifests/*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/data/*.parquet
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/manifests/*
                 Condition:
                   "Null":
                     s3:if-none-match: "false"
@@ -198,6 +200,9 @@ Resources:
                 Resource:
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/data/*
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/manifests/*
+                  # All analysts share the workers, so any of them can read these files through a query.
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/data/*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/manifests/*
               - Sid: WriteLogs
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]
@@ -244,6 +249,11 @@ Resources:
             Effect: Allow
             Action: s3:GetObject
             Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/*
+          # For ATTACH. This matches nothing unless the user or the role's session has the tag ColdqUser.
+          - Sid: UseOwnCatalogs
+            Effect: Allow
+            Action: [s3:GetObject, s3:PutObject, s3:DeleteObject]
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/${!aws:PrincipalTag/ColdqUser}/*
           # For `coldq doctor`. This action has no resource.
           - Sid: ReadConcurrencyQuota
             Effect: Allow
@@ -305,6 +315,9 @@ Outputs:
   ColdqUrl:
     Description: The value of COLDQ_URL.
     Value: !Sub s3://${BucketName}/
+  UserCatalogUrl:
+    Description: What an analyst can ATTACH and change. NAME is the value of their principal's tag ColdqUser.
+    Value: !Sub s3://${BucketName}/users/NAME/
   ColdqInstallation:
     Description: The value of COLDQ_INSTALLATION.
     Value: !Ref InstallationName

@@ -143,6 +143,36 @@ def test_running_query_keeps_the_files_of_its_expired_version(installation, prox
     assert list_table_files(installation) == []
 
 
+def test_running_query_keeps_the_files_of_its_attached_version(installation, proxied_cloud):
+    own = installation.with_catalog(f"{get_root_key(installation)}users/alice")
+    url = own.variables["COLDQ_URL"]
+    run_sql(installation, f"ATTACH '{url}' AS mine; CREATE TABLE mine.t AS FROM range(10) r(n)")
+    with hold_requests(proxied_cloud.worker_proxy, is_parquet_read) as arrival:
+        query_id = run_sql(installation, f"ATTACH '{url}' AS mine; SELECT sum(n) AS total FROM mine.t", "--detach")
+        assert arrival.wait(60)
+        run_sql(installation, f"ATTACH '{url}' AS mine; DROP TABLE mine.t")
+        installation.run_command("gc", "--version-retention=0s", "--catalog", url)
+    assert installation.run_command("result", query_id).stdout == "total\n45\n"
+    assert list_table_files(own) != []
+    installation.run_command("gc", "--version-retention=30d", "--catalog", url)
+    assert list_table_files(own) == []
+
+
+@pytest.mark.parametrize(("shared_key", "attached_key"), [("a", "ab"), ("a", "a/users/b"), ("a/b", "a")])
+def test_gc_of_one_catalog_keeps_the_objects_of_the_other(installation, proxied_cloud, shared_key, attached_key):
+    shared, own = (installation.with_catalog(get_root_key(installation) + key) for key in (shared_key, attached_key))
+    url = own.variables["COLDQ_URL"]
+    for name in ["t", "mine.t"] * 2:
+        run_sql(shared, f"ATTACH '{url}' AS mine; CREATE OR REPLACE TABLE {name} AS FROM range(10) r(n)")
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
+    for collected, other, arguments in [(own, shared, ["--catalog", url]), (shared, own, [])]:
+        other_paths = list_paths(other, "catalog/")
+        assert "warning" not in shared.run_command("gc", "--version-retention=0s", *arguments).stderr
+        assert len(list_table_files(collected)) == 1
+        assert list_paths(other, "catalog/") == other_paths
+    assert run_sql(shared, f"ATTACH '{url}' AS mine; SELECT count(*) AS n FROM t, mine.t") == "n\n100"
+
+
 def test_running_query_keeps_the_result_that_it_reads(installation, proxied_cloud):
     input_id = run_sql(installation, LARGE_SQL, "--detach")
     run_sql(installation, f"CREATE VIEW v AS FROM result_{input_id}")

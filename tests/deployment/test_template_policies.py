@@ -13,7 +13,7 @@ from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import Response, create_s3_error, forward_request
 
 RESOURCES = cfn_yaml.load(str(REPOSITORY_DIRECTORY / "deploy/coldq.yaml"))["Resources"]
-VALUES = {"AWS::Partition": "aws", "BucketName": "coldq"}
+VALUES = {"AWS::Partition": "aws", "BucketName": "coldq", "!aws:PrincipalTag/ColdqUser": "alice"}
 # coldq sends POST and DELETE for a key only in multipart uploads.
 OBJECT_ACTIONS = {
     "GET": "s3:GetObject",
@@ -98,6 +98,36 @@ def test_writer_changes_tables_and_collects_garbage(assume_role):
     cloud.run_command("gc", "--version-retention=0s", "--result-retention=0s")
     assert cloud.run_command("query", "SELECT sum(n) AS total FROM t").stdout == "total\n55\n"
     assert len(list_paths(cloud, "catalog/retained/")) == 1
+
+
+def test_analyst_maintains_an_own_catalog_and_cannot_change_another(assume_role):
+    assume_role("writer").run_command("query", "CREATE TABLE t AS FROM range(10) r(n)")
+    cloud, url = assume_role("analyst"), "s3://coldq/users/alice"
+    shared_paths = list_paths(cloud, "catalog/")
+    statements = [
+        "CREATE TABLE mine.t AS FROM t",
+        "BEGIN; INSERT INTO mine.t FROM t; DELETE FROM mine.t WHERE n < 5; COMMIT",
+        "CREATE MATERIALIZED VIEW mine.counts PARTITION BY n AS SELECT n, count(*) AS row_count FROM t GROUP BY n",
+        "REFRESH MATERIALIZED VIEW mine.counts",
+        "CREATE VIEW mine.v AS SELECT sum(row_count) AS total FROM counts JOIN memory.t USING (n)",
+    ]
+    cloud.run_command("query", "; ".join([f"ATTACH '{url}' AS mine", *statements]))
+    cloud.run_command("table", "optimize", "t", "--sort-by=n", "--catalog", url)
+    cloud.run_command("table", "restore", "t", "--dataset-version=2", "--catalog", url)
+    cloud.run_command("gc", "--version-retention=0s", "--catalog", url)
+    assert cloud.run_command("query", f"ATTACH '{url}' AS mine; FROM mine.v").stdout == "total\n10\n"
+    for sql in ["INSERT INTO t VALUES (1)", "DROP TABLE t", "ATTACH 's3://coldq/users/bob'; CREATE VIEW bob.v AS FROM t"]:
+        assert "AccessDenied" in cloud.run_command("query", sql, check=False).stderr
+    assert [path for path in list_paths(cloud, "catalog/") if "data/" not in path] == [
+        path for path in shared_paths if "data/" not in path
+    ]
+    assert url in assume_role("writer").run_command("history").stdout
+
+
+@pytest.mark.parametrize("role", ["worker", "analyst", "writer"])
+def test_version_of_another_user_cannot_be_read_or_created(role):
+    path = "coldq/users/bob/catalog/versions/1"
+    assert not is_allowed(role, "s3:GetObject", path) and not is_allowed(role, "s3:PutObject", path, True)
 
 
 def test_analyst_reads_results_and_deletes_them_only_with_the_further_policy(assume_role):

@@ -15,7 +15,8 @@ def catalog(cloud, tmp_path):
         ("CREATE TABLE e AS SELECT 1 WITH NO DATA", "not supported: WITH NO DATA"),
         ("SELECT 1 AS a END WHERE false", "Expected: end of statement"),
         ("EXPLAIN (ANALYZE false) SELECT 1", "a clause or modifier"),
-        ("SHOW TABLES FROM other", "a clause or modifier"),
+        ("SHOW TABLES LIKE 'a'", "a clause or modifier"),
+        ("SHOW TABLES FROM other", "no attached catalog"),
         ("SHOW TABLES LIKE 't%'", "a clause or modifier"),
     ],
 )

@@ -63,13 +63,16 @@ impl Connection {
         Ok(is_replaced.then_some(CommitMismatch::Replaced(number)))
     }
 
-    /// Replaces each reported commit that the catalog does not confirm, and returns the causes.
+    /// Replaces each reported commit that the catalog does not confirm, and returns the causes. Commits to other catalogs
+    /// stay as reported, since only their owners can read those.
     pub(crate) async fn verify_commits(&self, entries: &mut [HistoryEntry]) -> Result<Vec<CommitMismatch>> {
+        let catalog_url = self.format_recorded_url(self.get_catalog_url());
         let has_version = |entry: &HistoryEntry| {
             matches!(entry.write_outcome, Some(WriteOutcome::Committed { dataset_version: Some(_), .. }))
+                && entry.record.context.written_catalog_url == catalog_url
         };
         let latest = if entries.iter().any(has_version) { self.try_load_latest_version().await? } else { None };
-        let verifications = Vec::from_iter(entries.iter_mut().map(|entry| async {
+        let verifications = Vec::from_iter(entries.iter_mut().filter(|entry| has_version(entry)).map(|entry| async {
             let mismatch =
                 self.find_commit_mismatch(latest.as_ref(), &entry.record, entry.write_outcome.as_ref()).await?;
             Result::Ok(mismatch.inspect(|cause| entry.write_outcome = Some(WriteOutcome::Unknown(cause.to_string()))))

@@ -15,6 +15,7 @@ use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
+use crate::attached_catalogs::AttachedCatalogs;
 use crate::session::transaction::Transaction;
 use crate::stored_order::create_write_cancellation;
 use crate::{ClientError, QueryWatcher, Result, RunningQuery};
@@ -29,10 +30,15 @@ pub struct Connection {
     pub(crate) deployment: Deployment,
     pub(crate) queries: QueryClient,
     pub(crate) cost_model: CostModel,
+    /// The catalog of the names that have no other. It ends with `/`, unless its key is empty.
+    pub(crate) catalog_url: ObjectLocation,
+    pub(crate) attached_catalogs: AttachedCatalogs,
+    /// Set if the current statement changes one of `attached_catalogs`.
+    pub(crate) written_catalog_name: Option<String>,
     /// A label for the history, not an identity.
-    user: String,
+    pub(crate) user: String,
     /// Stored in the dataset versions that this connection commits.
-    statement: Arc<str>,
+    pub(crate) statement: Arc<str>,
     /// The transaction that the statements of this connection read and change.
     pub(crate) transaction: Option<Arc<Transaction>>,
 }
@@ -79,6 +85,9 @@ impl Connection {
         Ok(Self {
             cloud,
             s3_client,
+            catalog_url: deployment.root.join(""),
+            attached_catalogs: AttachedCatalogs::default(),
+            written_catalog_name: None,
             deployment,
             queries,
             cost_model: cost_model.unwrap_or_default(),
@@ -112,14 +121,19 @@ impl Connection {
     /// Has no effect outside a transaction.
     pub(crate) fn record_reads(&self, reads: ReadSet) {
         if let Some(transaction) = &self.transaction {
-            transaction.version.record_reads(reads);
+            transaction.get_version(self.get_catalog_url()).record_reads(reads);
         }
     }
 
+    /// Returns the catalog that the current statement may change.
     pub fn get_catalog(&self) -> Catalog {
-        Catalog::new(self.cloud.store.clone(), &self.deployment.root)
+        self.open_catalog(self.get_catalog_url())
+    }
+
+    pub(crate) fn open_catalog(&self, url: &ObjectLocation) -> Catalog {
+        Catalog::new(self.cloud.store.clone(), url)
             .with_provenance(&self.user, &self.statement)
-            .with_private_version(self.transaction.as_ref().map(|transaction| transaction.version.clone()))
+            .with_private_version(self.transaction.as_ref().map(|transaction| transaction.get_version(url)))
     }
 
     /// Reads the new footers on workers and commits the next dataset version.
@@ -199,13 +213,17 @@ impl Connection {
         Ok(Some(outcome))
     }
 
+    /// After [`Self::select_catalog`], it deletes only written files of that catalog.
     pub async fn collect_garbage(&self) -> Result<GarbageReport> {
-        let mut report = self.queries.collect_garbage().await?;
+        let mut report = GarbageReport::default();
+        if self.format_recorded_url(self.get_catalog_url()).is_none() {
+            report = self.queries.collect_garbage().await?;
+            report.add_deleted_objects(&self.delete_abandoned_staged_files().await?);
+        }
         let (written_files, read_errors) =
             self.get_catalog().collect_garbage(&self.cloud.store_clock, self.find_replaced_version()).await?;
         report.add_deleted_objects(&written_files);
         report.read_errors.extend(read_errors);
-        report.add_deleted_objects(&self.delete_abandoned_staged_files().await?);
         Ok(report)
     }
 
@@ -220,7 +238,8 @@ impl Connection {
     pub async fn expire_versions(&self, retention: Duration) -> Result<(u64, Vec<ObjectSummary>)> {
         let catalog = self.get_catalog();
         let mut numbers = catalog.expire_versions(retention, &self.cloud.store_clock).await?;
-        numbers.end = numbers.end.min(self.queries.find_first_pinned_version().await?.unwrap_or(u64::MAX));
+        let records = self.queries.list_running_records().await?;
+        numbers.end = records.iter().filter_map(|record| self.find_pinned_version(record)).fold(numbers.end, u64::min);
         Ok((numbers.end.saturating_sub(numbers.start), catalog.delete_expired_files(numbers).await?))
     }
 

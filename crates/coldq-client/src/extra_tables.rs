@@ -17,7 +17,9 @@ use coldq_functions::kernels::calendar::Zone;
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::{ParquetTable, open_tables};
-use coldq_sql::{Dependencies, FileSource, References, SharedDefinitions, Tables, TextScope, find_time_zone};
+use coldq_sql::{
+    Dependencies, FileSource, MergedCatalogs, References, SharedDefinitions, Tables, TextScope, find_time_zone,
+};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -48,9 +50,10 @@ enum LocalContents {
 
 /// Everything that one statement reads. It is opened once, also if the statement is planned several times.
 pub(crate) struct Snapshot {
-    pub dataset_version: u64,
+    /// See [`Connection::list_version_numbers`].
+    pub version_numbers: BTreeMap<Option<String>, u64>,
     pub tables: Tables,
-    /// It includes what definitions read.
+    /// Those of the catalog that the statement may change. It includes what definitions read.
     pub reads: ReadSet,
     pub shared: SharedDefinitions,
     pub original_schemas: BTreeMap<String, SchemaRef>,
@@ -156,12 +159,7 @@ impl Connection {
         uploads: &mut Uploads,
     ) -> Result<Snapshot> {
         let scope = TextScope::new(sql, &options.sql.session)?;
-        let load_version = async {
-            match version {
-                Some(version) => Ok(version.clone()),
-                None => Ok(self.get_catalog().load_version(options.dataset_version).await?),
-            }
-        };
+        let pin_versions = self.pin_versions(options.dataset_version, version);
         let open_referenced_tables = async |references: &References, uploads: &mut Uploads| {
             let is_referenced =
                 |table: &&LocalTable| references.temporary_names.contains(&table.name.to_ascii_lowercase());
@@ -174,8 +172,10 @@ impl Connection {
         };
         // What the text reaches without the shared definitions is opened while they load.
         let early_references = scope.find_dependencies(&BTreeMap::new())?.references;
-        let (mut version, (mut file_tables, mut result_tables, mut local_tables)) =
-            tokio::try_join!(load_version, open_referenced_tables(&early_references, uploads))?;
+        let (versions, (mut file_tables, mut result_tables, mut local_tables)) =
+            tokio::try_join!(pin_versions, open_referenced_tables(&early_references, uploads))?;
+        let mut merged = versions.merge_catalogs();
+        let version = &merged.version;
         let Dependencies { mut references, relation_statements, .. } = scope.find_dependencies(&version.macros)?;
         let (statements, mut shared_references) =
             references.select_definitions(version.views.clone(), version.macros.clone())?;
@@ -191,10 +191,9 @@ impl Connection {
             macro_names: references.function_names.clone(),
             has_listing: references.has_listing(),
         };
-        self.record_reads(reads.clone());
-        self.open_catalog_tables(&mut version, &references.table_names).await?;
         let step = options.computed_partitions.as_ref();
-        let materialized_views = self.open_materialized_views(&version, &references.table_names, step).await?;
+        let (materialized_views, reads) = self.open_catalogs(&versions, &mut merged, &reads, step).await?;
+        let MergedCatalogs { version, names: attached } = merged;
         let catalog_tables = references.table_names.iter().filter_map(|name| version.find_table(name));
         let other_tables = result_tables.iter().chain(&local_tables).map(|table| &table.files);
         let other_tables = other_tables.chain(file_tables.iter().map(|(_, table)| table));
@@ -207,11 +206,13 @@ impl Connection {
         let footer_tables = self.upload_tables(self.read_footer_tables(&references, options).await?, uploads).await?;
         tables.extend(footer_tables.into_iter().map(|table| (table.name, table.files as _)));
         let session_statements = options.sql.session.iterate_used_statements(&references).chain(&relation_statements);
-        let definitions = statements.iter().chain(session_statements).cloned().collect();
+        let mut definitions = self.format_attach_statements(&versions);
+        definitions.extend(statements.iter().chain(session_statements).cloned());
         let mut shared = SharedDefinitions {
             statements,
             view_names: version.views.keys().cloned().collect(),
             materialized_views,
+            attached,
             tables: tables.clone(),
             session_relation_statements: relation_statements,
         };
@@ -223,7 +224,7 @@ impl Connection {
             original_schemas.insert(table.name, table.original_schema);
         }
         Ok(Snapshot {
-            dataset_version: version.number,
+            version_numbers: self.list_version_numbers(&versions),
             tables,
             reads,
             shared,

@@ -134,6 +134,10 @@ impl Connection {
             ("committed_version", collect_column::<UInt64Array, _>(entries, get_committed_version)),
             ("definitions", collect_column::<StringArray, _>(entries, format_definitions)),
             ("parameters", collect_column::<StringArray, _>(entries, format_parameters)),
+            (
+                "written_catalog",
+                collect_column::<StringArray, _>(entries, |entry| entry.record.context.written_catalog_url.as_ref()),
+            ),
         ];
         let columns = columns.map(|(name, column)| (name, column, true));
         Ok(RecordBatch::try_from_iter_with_nullable(columns).expect("every column has one row for each entry"))

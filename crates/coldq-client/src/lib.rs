@@ -3,6 +3,7 @@
 //! The client runs no data operator. [`Connection::prepare_statement`] pins a dataset version and plans;
 //! [`PreparedStatement::launch_query`] starts the workers; [`RunningQuery::wait_for_result`] returns the stored outcome.
 
+mod attached_catalogs;
 mod change;
 mod commit_verification;
 mod connection;

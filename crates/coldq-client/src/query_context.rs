@@ -32,5 +32,6 @@ pub(crate) fn describe_context(sql: &str, definitions: &[String], options: &SqlO
     QueryContext {
         definitions: definitions.to_vec(),
         parameters: parameters.map(|(name, value)| (name, format_value(value))).collect(),
+        ..QueryContext::default()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldq_protocol::{Outcome, QueryRecord, QueryStatistics, ResultManifest, Usage};
+use coldq_protocol::{Outcome, QueryContext, QueryRecord, QueryStatistics, ResultManifest, Usage};
 use serde_json::{Value, json};
 
 use crate::units::{format_bytes, format_count, format_dollars};
@@ -17,6 +17,13 @@ pub struct QueryCost {
 impl From<Usage> for QueryCost {
     fn from(usage: Usage) -> Self {
         Self { dollars: usage.compute_cost_dollars(), usage }
+    }
+}
+
+/// Adds the versions of any attached catalogs to the document of `--stats`.
+pub(crate) fn add_attached_versions(document: &mut Value, context: &QueryContext) {
+    if !context.attached_versions.is_empty() {
+        document["attached_versions"] = json!(context.attached_versions);
     }
 }
 
@@ -69,6 +76,7 @@ impl QueryReport {
             fields.extend(statistics);
             fields.extend(self.hint.iter().map(|hint| ("hint".to_owned(), json!(hint))));
         }
+        add_attached_versions(&mut document, &self.record.context);
         document
     }
 

@@ -21,7 +21,7 @@ use crate::explain::{describe_estimate, describe_run, describe_sort_advice};
 use crate::extra_tables::{Snapshot, Uploads};
 use crate::planning_thread::run_on_planning_thread;
 use crate::query_context::describe_context;
-use crate::report::QueryCost;
+use crate::report::{QueryCost, add_attached_versions};
 use crate::units::format_dollars;
 use crate::{Change, ClientError, Connection, LocalTable, QueryResult, QueryWatcher, Result, RunningQuery};
 
@@ -155,7 +155,7 @@ impl Connection {
         self.prepare_query(sql, options, None, None, watcher).await
     }
 
-    /// `version` replaces the stored one that `options` selects. With a `sink`, the query writes its rows as files.
+    /// `version` replaces that of the catalog that the statement may change. With a `sink`, the query writes its rows as files.
     pub(crate) async fn prepare_query(
         &self,
         sql: &str,
@@ -209,7 +209,11 @@ impl Connection {
                 request.sql.insert_str(0, PIVOT_QUERY_LABEL);
             }
             request.context = describe_context(sql, &snapshot.definitions, &options.sql);
-            request.dataset_version = Some(snapshot.dataset_version);
+            request.dataset_version = snapshot.version_numbers.get(&None).copied();
+            let version_numbers = snapshot.version_numbers.iter();
+            request.context.attached_versions =
+                version_numbers.filter_map(|(url, &number)| Some((url.clone()?, number))).collect();
+            request.context.written_catalog_url = self.format_recorded_url(self.get_catalog_url());
             request.input_query_ids = snapshot.input_query_ids.clone();
             request.is_write = (input.sink.is_some() || options.sql.delete_target.is_some()) && !is_for_pivot;
             request.cost_limit_dollars = Some((options.max_cost_dollars - options.earlier_cost.dollars).max(0.0));
@@ -275,7 +279,7 @@ impl PreparedStatement {
             let total_task_ms = (stage.estimated_task_seconds * f64::from(stage.task_count) * 1e3) as u64;
             json!({"label": stage.label, "task_count": stage.task_count, "total_task_ms": total_task_ms})
         };
-        json!({
+        let mut document = json!({
             "dataset_version": self.request.dataset_version,
             "elapsed_seconds": estimate.seconds,
             "worker_count": estimate.worker_count,
@@ -285,7 +289,9 @@ impl PreparedStatement {
             "exchange_level_count": estimate.exchange_level_count,
             "usage": estimate.usage,
             "stages": self.plan.get_graph().stages.iter().map(describe_stage).collect::<Value>(),
-        })
+        });
+        add_attached_versions(&mut document, &self.request.context);
+        document
     }
 
     pub(crate) fn estimate_seconds(&self) -> f64 {
@@ -402,7 +408,9 @@ impl PreparedStatement {
             return Ok(StatementOutput::Rows(self.run_query(watcher).await?));
         }
         let (stages, estimate) = (self.plan.describe_stages()?, self.describe_estimate());
-        let version = self.request.dataset_version.unwrap_or_default();
+        let mut version = self.request.dataset_version.unwrap_or_default().to_string();
+        version
+            .extend(self.request.context.attached_versions.iter().map(|(url, number)| format!("; {number} of {url}")));
         let text = format!("{stages}\nDataset version: {version}\nEstimate: {estimate}\n");
         let text = text + &self.describe_hint().map_or(String::new(), |hint| format!("Hint: {hint}\n"));
         if self.kind == StatementKind::Explain {

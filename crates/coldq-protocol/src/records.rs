@@ -36,6 +36,12 @@ pub struct QueryContext {
     pub definitions: Vec<String>,
     /// The text of each bound value other than NULL, by name or by position from 1.
     pub parameters: BTreeMap<String, Option<String>>,
+    /// The pinned version of each catalog other than the installation's, by its URL.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub attached_versions: BTreeMap<String, u64>,
+    /// The URL of the catalog to which a write commits, unless that is the installation's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub written_catalog_url: Option<String>,
 }
 
 impl QueryRecord {

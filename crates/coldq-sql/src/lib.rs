@@ -3,6 +3,7 @@
 //! Invariant: a statement gives the values that DuckDB gives, or an explicit error. [`plan_sql`] runs in the client
 //! and returns a logical plan, which `coldq-planner` optimizes.
 
+mod attached_catalogs;
 mod binder;
 mod command;
 mod csv_options;
@@ -18,8 +19,9 @@ mod statement;
 mod table_name;
 mod text;
 
+pub use attached_catalogs::{AttachedNames, MergedCatalogs, check_catalog_name, format_stored_view};
 pub use binder::REPEATED_WORK_TABLE_SUFFIX;
-pub use command::{
+pub use command::{Attach, 
     Command, ConflictAction, CopyTo, Definition, Delete, Insert, ObjectKind, format_materialized_view, is_table_macro,
 };
 pub use definitions::{Setting, parse_setting};

@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr, Statement,
-    TableFactor, TrimWhereField, Visit, Visitor, visit_expressions,
+    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, Query, Select, SetExpr,
+    Statement, TableFactor, TrimWhereField, Visit, Visitor, visit_expressions,
 };
 
 use crate::definitions::get_name;
@@ -19,7 +19,7 @@ use crate::table_name::TableName;
 /// Names are in ASCII lowercase. Those of common table expressions are left out.
 #[derive(Debug, Clone, Default)]
 pub struct References {
-    /// Each [`TableName::shared_name`].
+    /// Each [`TableName::shared_name`] and [`TableName::attached_key`].
     pub table_names: BTreeSet<String>,
     /// Each [`TableName::temporary_name`].
     pub temporary_names: BTreeSet<String>,
@@ -70,19 +70,35 @@ struct CommonTableScope {
     tables: Vec<(String, *const Query)>,
     /// A table is in scope after its own query.
     visible_count: usize,
+    is_recursive: bool,
 }
 
 #[derive(Default)]
 struct ReferenceVisitor {
     references: References,
     scopes: Vec<CommonTableScope>,
+    /// See [`list_table_paths`].
+    table_paths: Vec<(ObjectName, bool)>,
+}
+
+/// Returns each reference of `sql` to a table or view, and whether it may instead name an enclosing recursive table.
+pub(crate) fn list_table_paths(sql: &str) -> Result<Vec<(ObjectName, bool)>> {
+    let mut visitor = ReferenceVisitor::default();
+    let _ = parse_statements(sql)?.visit(&mut visitor);
+    Ok(visitor.table_paths)
 }
 
 impl ReferenceVisitor {
-    fn add_table(&mut self, name: TableName) {
+    fn add_table(&mut self, path: &ObjectName) {
+        let name = TableName::from_path(path);
         let mut common_tables = self.scopes.iter().flat_map(|scope| &scope.tables[..scope.visible_count]);
         if name.is_qualified || !common_tables.any(|(other, _)| other.eq_ignore_ascii_case(&name.shared_name)) {
+            let mut recursive_tables =
+                self.scopes.iter().filter(|scope| scope.is_recursive).flat_map(|scope| &scope.tables);
+            let has_same_name = recursive_tables.any(|(other, _)| other.eq_ignore_ascii_case(&name.shared_name));
+            self.table_paths.push((path.clone(), has_same_name && !name.is_qualified));
             self.references.table_names.insert(name.shared_name.to_ascii_lowercase());
+            self.references.table_names.extend(name.attached_key.map(|key| key.to_ascii_lowercase()));
             self.references.temporary_names.extend(name.temporary_name.map(|name| name.to_ascii_lowercase()));
         }
     }
@@ -124,7 +140,8 @@ impl Visitor for ReferenceVisitor {
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
         let tables = query.with.iter().flat_map(|with| &with.cte_tables);
         let tables = tables.map(|table| (table.alias.name.value.clone(), std::ptr::from_ref(&*table.query))).collect();
-        self.scopes.push(CommonTableScope { tables, visible_count: 0 });
+        let is_recursive = query.with.as_ref().is_some_and(|with| with.recursive);
+        self.scopes.push(CommonTableScope { tables, visible_count: 0, is_recursive });
         self.references.has_query = true;
         self.references.needs_constant_variable |= reads_variable(&query.limit_clause) || reads_variable(&query.fetch);
         self.references.may_vary |= query.limit_clause.is_some()
@@ -146,7 +163,7 @@ impl Visitor for ReferenceVisitor {
     /// Binding reports an invalid reference.
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
         match factor {
-            TableFactor::Table { name, args: None, .. } => self.add_table(TableName::from_path(name)),
+            TableFactor::Table { name, args: None, .. } => self.add_table(name),
             TableFactor::Table { name, .. } | TableFactor::Function { name, .. } => {
                 self.references.needs_constant_variable |= reads_variable(factor);
                 self.references.function_names.insert(get_name(name));

@@ -10,12 +10,12 @@ use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err,
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{DescribeAlias, Statement};
 
-use crate::MaterializedView;
 use crate::binder::{Binder, BoundQuery};
 use crate::definitions::Definitions;
 use crate::overloads::Resolver;
 use crate::parser::{self, list_positional_parameters, parse_query, parse_statements};
 use crate::session::SessionDefinitions;
+use crate::{AttachedNames, MaterializedView};
 
 /// The tables that a statement may read, by name. Names match without regard to case.
 pub type Tables = BTreeMap<String, Arc<dyn TableProvider>>;
@@ -29,6 +29,7 @@ pub struct SharedDefinitions {
     pub view_names: Vec<String>,
     /// The reachable ones among them that are materialized.
     pub materialized_views: BTreeMap<String, MaterializedView>,
+    pub attached: AttachedNames,
     /// The tables that the views may read.
     pub tables: Tables,
     /// [`crate::Dependencies::relation_statements`], which a shared macro can add to.
@@ -199,9 +200,8 @@ fn bind_statement(statement: &Statement, binder: Binder) -> Result<BoundQuery> {
     match statement {
         Statement::Query(query) => binder.bind_statement(query),
         Statement::ShowTables { show_options, .. } => {
-            // The parser accepts only the qualifiers of the shared objects.
-            let filter = if show_options.show_in.is_some() { "WHERE table_catalog = 'memory'" } else { "" };
-            let sql = format!("SELECT table_name AS name FROM information_schema.tables {filter} ORDER BY name");
+            let qualifier = show_options.show_in.as_ref().and_then(|clause| clause.parent_name.as_ref());
+            let sql = binder.format_table_listing(qualifier)?;
             binder.bind_statement(&*parse_query(&sql)?)
         }
         _ => refuse_statement(statement.to_string().split(' ').next().unwrap_or_default()),

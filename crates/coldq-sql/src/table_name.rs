@@ -1,7 +1,7 @@
 //! What a possibly qualified name of a table or view can refer to.
 //!
 //! Invariant: queries, writes, definitions and `DROP` all resolve a name through [`TableName`]. A common table expression
-//! comes first, then a temporary table or view, then a local table, and last a shared object. Only ASCII letters match
+//! comes first, then a temporary table or view, then a local table, and last a stored object. Only ASCII letters match
 //! without regard to case, as in DuckDB.
 
 use datafusion::sql::sqlparser::ast::ObjectName;
@@ -13,6 +13,8 @@ pub struct TableName {
     pub shared_name: String,
     /// The name of a temporary or local table. It is `None` after `memory.`, the database of the shared objects.
     pub temporary_name: Option<String>,
+    /// Set if the first part may name an attached catalog: that in ASCII lowercase, a dot, and the name in the catalog.
+    pub attached_key: Option<String>,
     /// A qualified name never refers to a common table expression.
     pub is_qualified: bool,
 }
@@ -27,7 +29,11 @@ impl TableName {
             let indices = indices.skip_while(|&index| is_qualifier(index, "memory") || is_qualifier(index, "main"));
             indices.map(|index| parts[index]).join(".")
         };
+        let has_catalog = parts.len() > 1
+            && !parts[0].contains('.')
+            && !["main", "memory", "temp"].iter().any(|name| is_qualifier(0, name));
         Self {
+            attached_key: has_catalog.then(|| format!("{}.{}", parts[0].to_ascii_lowercase(), join_from(1))),
             shared_name: join_from(0),
             temporary_name: (!is_qualifier(0, "memory")).then(|| join_from(is_qualifier(0, "temp").into())),
             is_qualified: parts.len() > 1,

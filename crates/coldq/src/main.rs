@@ -53,12 +53,14 @@ enum Command {
     /// Delete what crashed workers and clients left behind. It is safe while queries run.
     Gc {
         /// Also delete all users' results that are older than this, such as 30d
-        #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration, conflicts_with = "catalog_url")]
         result_retention: Option<std::time::Duration>,
         /// Also expire the dataset versions that were superseded more than this long ago, and delete the files that coldq
         /// wrote for them alone
         #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
         version_retention: Option<std::time::Duration>,
+        #[command(flatten)]
+        catalog: versions::CatalogArgs,
     },
     /// Run, inspect or measure the stand-ins for S3 and Lambda.
     Cloud(coldq_cloud::CloudArgs),
@@ -85,8 +87,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Result(args) => run_client_command(query::run_result_command(args)),
         Command::History(args) => run_client_command(maintenance::run_history_command(args)),
         Command::Cancel { query_id } => run_client_command(maintenance::run_cancel_command(query_id)),
-        Command::Gc { result_retention, version_retention } => {
-            run_client_command(maintenance::run_gc_command(result_retention, version_retention))
+        Command::Gc { result_retention, version_retention, catalog } => {
+            run_client_command(maintenance::run_gc_command(catalog, result_retention, version_retention))
         }
         Command::Cloud(args) => coldq_cloud::run_cloud_command(args),
         Command::Doctor => run_client_command(doctor::run_doctor_command()),

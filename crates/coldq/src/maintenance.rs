@@ -12,7 +12,7 @@ use coldq_protocol::FailureKind;
 
 use crate::output::OutputArgs;
 use crate::terminal::print_message;
-use crate::versions::format_command_line;
+use crate::versions::CatalogArgs;
 
 pub const DEFAULT_HISTORY_LENGTH: usize = 20;
 
@@ -73,8 +73,12 @@ pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
     Ok(())
 }
 
-pub async fn run_gc_command(result_retention: Option<Duration>, version_retention: Option<Duration>) -> Result<()> {
-    let connection = Connection::from_environment()?.with_statement(&format_command_line());
+pub async fn run_gc_command(
+    catalog: CatalogArgs,
+    result_retention: Option<Duration>,
+    version_retention: Option<Duration>,
+) -> Result<()> {
+    let connection = catalog.open_connection()?;
     if let Some(retention) = result_retention {
         print_message(&format!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result")));
     }

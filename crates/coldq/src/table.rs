@@ -16,13 +16,15 @@ use itertools::Itertools;
 use crate::optimize::{OptimizeArgs, run_optimize_command};
 use crate::promote::{PromoteArgs, run_promote_command};
 use crate::terminal::{self, print_line, print_message};
-use crate::versions::{VersionCommand, format_command_line, run_version_command};
+use crate::versions::{CatalogArgs, VersionCommand, run_version_command};
 use crate::views::{ViewCostLimits, print_materialized_views, refresh_views};
 
 #[derive(Args)]
 pub struct TableArgs {
     #[command(subcommand)]
     command: TableCommand,
+    #[command(flatten)]
+    catalog: CatalogArgs,
 }
 
 #[derive(Subcommand)]
@@ -110,7 +112,7 @@ impl IndexOptions {
 }
 
 pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
-    let connection = Connection::from_environment()?.with_statement(&format_command_line());
+    let connection = args.catalog.open_connection()?;
     let catalog = connection.get_catalog();
     match args.command {
         TableCommand::Add { tables, has_plain_files, options } => {

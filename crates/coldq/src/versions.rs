@@ -3,11 +3,30 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use coldq_catalog::{Catalog, DatasetVersion};
+use coldq_client::Connection;
 use itertools::Itertools;
 
 use crate::terminal::{print_line, print_message, print_version};
+
+#[derive(Args)]
+pub struct CatalogArgs {
+    /// Work on the catalog at this URL, as given to ATTACH, instead of the shared one
+    #[arg(long = "catalog", value_name = "URL", global = true)]
+    catalog_url: Option<String>,
+}
+
+impl CatalogArgs {
+    /// The versions that the connection commits name the command line.
+    pub fn open_connection(&self) -> Result<Connection> {
+        let connection = Connection::from_environment()?.with_statement(&format_command_line());
+        Ok(match &self.catalog_url {
+            Some(url) => connection.select_catalog(url)?,
+            None => connection,
+        })
+    }
+}
 
 #[derive(Subcommand)]
 pub enum VersionCommand {
@@ -61,7 +80,7 @@ pub async fn run_version_command(catalog: &Catalog, command: VersionCommand) -> 
 }
 
 /// Returns the statement of the versions that a command other than `query` commits.
-pub fn format_command_line() -> String {
+fn format_command_line() -> String {
     let arguments = std::env::args_os().skip(1).map(|argument| argument.to_string_lossy().into_owned()).collect_vec();
     format!("coldq {}", shlex::try_join(arguments.iter().map(String::as_str)).expect("an argument has no NUL"))
 }

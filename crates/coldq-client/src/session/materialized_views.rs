@@ -23,16 +23,20 @@ impl StatementContext<'_> {
         let materialization =
             &Materialization { partition_column: partition_column.to_owned(), time_zone: time_zone.to_owned() };
         let whole_inputs = &parking_lot::Mutex::new(String::new());
+        let connection = &self.connection.with_only_catalog(self.connection.get_catalog_url().clone());
         let edit_version = |mut version: DatasetVersion| async move {
             if resolve_conflict(definition, has_shared_object(&version, *kind, name)?)?.is_some() {
                 return Ok(None);
             }
             version.views.insert(key.clone(), sql.clone());
             version.materializations.insert(key.clone(), materialization.clone());
-            let state = self.connection.inspect_view(&version, key).await?;
+            if !self.connection.attached_catalogs.is_empty() {
+                self.check_stored_query(&self.connection.format_description(name), &version).await?;
+            }
+            let state = connection.inspect_view(&version, key).await?;
             // This refuses what no refresh could store. No row has the partition, so no file is planned.
             let range = VALUE_RANGE.start..VALUE_RANGE.start + 1;
-            self.connection.plan_partitions(&version, (key, &state), range, &self.options, self.watcher).await?;
+            connection.plan_partitions(&version, (key, &state), range, &self.options, self.watcher).await?;
             *whole_inputs.lock() = state.list_whole_inputs().iter().map(|name| format!("`{name}`")).join(" or ");
             Result::Ok(Some(version))
         };
@@ -56,9 +60,13 @@ impl StatementContext<'_> {
                 "REFRESH reads the latest version, so it takes no dataset_version".into(),
             ));
         }
-        has_shared_object(&self.get_catalog().load_version(None).await?, ObjectKind::MaterializedView, name)?;
+        let version = self.get_catalog().load_version(None).await?;
+        if has_shared_object(&version, ObjectKind::MaterializedView, name)? && !self.connection.attached_catalogs.is_empty() {
+            // The refresh sees only the view's catalog, and so would not notice an input in another.
+            self.check_stored_query(&self.connection.format_description(name), &version).await?;
+        }
         let mut refresher = ViewRefresher {
-            connection: &self.connection,
+            connection: &self.connection.with_only_catalog(self.connection.get_catalog_url().clone()),
             options: self.options.clone(),
             remaining_dollars: self.options.max_cost_dollars,
             watcher: self.watcher,

@@ -1,5 +1,6 @@
 //! Runs texts of statements, and keeps temporary definitions between them.
 
+mod attachments;
 pub(crate) mod description;
 mod macros;
 mod materialized_views;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use self::macros::{drops_table_macro, has_macro};
 use self::temporary::{TemporaryDefinitions, TemporaryObject};
 use self::transaction::{Transaction, check_transaction_bounds};
+use crate::attached_catalogs::AttachedCatalogs;
 use crate::query_context::VARIABLE_PARAMETER_PREFIX;
 use crate::stored_order::preserve_row_order;
 use crate::{
@@ -39,6 +41,7 @@ type Commands<'a> = VecDeque<(&'a str, Command)>;
 pub struct Session {
     connection: Connection,
     definitions: Mutex<TemporaryDefinitions>,
+    attached_catalogs: Mutex<AttachedCatalogs>,
     /// The last `SET TimeZone`, which overrides the options' zone.
     time_zone: Mutex<Option<String>>,
     /// The last `SET preserve_insertion_order`.
@@ -64,6 +67,8 @@ pub(crate) struct StatementContext<'a> {
     /// What `definitions` becomes if the transaction is rolled back.
     definitions_at_begin: Option<TemporaryDefinitions>,
     has_one_statement: bool,
+    /// False if `ATTACH` and `DETACH` hold only for the text.
+    keeps_attachments: bool,
 }
 
 impl StatementContext<'_> {
@@ -101,7 +106,10 @@ impl StatementContext<'_> {
         let sql = leading_commands().map(|(statement, _)| *statement).chain([query]).join(";");
         let scope = TextScope::new(&sql, &self.options.sql.session)?;
         let version = match scope.depends_on_catalog() {
-            true => self.get_catalog().load_version(self.options.dataset_version).await?,
+            true => {
+                let versions = self.connection.pin_versions(self.options.dataset_version, None);
+                self.options.create_deadline(self.watcher).run_step(versions).await?.merge_catalogs().version
+            }
             false => Default::default(),
         };
         Ok(scope.can_inline_definitions(&version.views, &version.macros, is_estimate)?)
@@ -186,6 +194,7 @@ impl Session {
         Self {
             connection,
             definitions: Mutex::default(),
+            attached_catalogs: Mutex::default(),
             time_zone: Mutex::default(),
             preserves_insertion_order: Mutex::default(),
             has_one_text: false,
@@ -258,7 +267,9 @@ impl Session {
             local_statements: Vec::new(),
             definitions_at_begin,
             has_one_statement: false,
+            keeps_attachments: true,
         };
+        context.connection.attached_catalogs = self.attached_catalogs.lock().clone();
         context.edit_definitions(|definitions| definitions.pass_tables(tables, self.has_local_table_precedence));
         context
     }
@@ -280,7 +291,9 @@ impl Session {
         let sql = number_text_parameters(sql, &mut options)?;
         let commands = parse_text(&sql)?;
         let (statement, command) = &commands[commands.len() - 1];
-        let is_supported = commands.iter().rev().skip(1).all(|(_, command)| command.can_precede_query())
+        let is_attachment = |command: &Command| matches!(command, Command::Attach(_) | Command::Detach { .. });
+        let mut leading_commands = commands.iter().rev().skip(1);
+        let is_supported = leading_commands.all(|(_, command)| command.can_precede_query() || is_attachment(command))
             && (!is_detached || matches!(command, Command::Query));
         let Some(query) = command.get_query(statement).filter(|_| is_supported).map(str::to_owned) else {
             let message = "only one query, after any temporary definitions, can be estimated or detached";
@@ -288,7 +301,10 @@ impl Session {
         };
         let is_stored = !matches!(command, Command::Query);
         let mut context = self.create_context(options, watcher, None);
-        if let (_, Command::Delete(delete)) = self.run_leading_statements(&mut context, commands, !is_detached).await? {
+        context.keeps_attachments = false;
+        let (_, mut command) = self.run_leading_statements(&mut context, commands, !is_detached).await?;
+        context.select_written_catalog(&mut command)?;
+        if let Command::Delete(delete) = command {
             return Ok(context.prepare_deletion(&delete, Default::default()).await?.statement);
         }
         context.options.sql.preserves_row_order = is_stored && context.options.preserves_insertion_order;
@@ -360,12 +376,13 @@ impl Session {
         &self,
         context: &mut StatementContext<'_>,
         statement: &str,
-        command: Command,
+        mut command: Command,
         outlasts_text: bool,
     ) -> Result<StatementOutput> {
         context.connection = context.connection.clone().with_statement(statement);
+        context.select_written_catalog(&mut command)?;
         if let Some(transaction) = &context.connection.transaction {
-            transaction.admit_command(statement, &command, &context.options)?;
+            transaction.admit_command(statement, &command, context)?;
         }
         let is_transactional = !matches!(
             command,
@@ -405,6 +422,7 @@ impl Session {
                         self.drop_temporary_object(context, object, kind, &name, requires_table_macro)?
                     }
                     None => {
+                        context.claim_written_catalog()?;
                         context
                             .drop_shared_object(kind, &name.shared_name, may_be_missing, requires_table_macro)
                             .await?
@@ -417,12 +435,21 @@ impl Session {
                         "cannot insert into the temporary or local table `{name}`; use CREATE OR REPLACE TEMP TABLE"
                     )));
                 }
+                context.claim_written_catalog()?;
                 context.insert_rows(insert).await?
             }
-            Command::Delete(delete) => context.delete_rows(&delete).await?,
+            Command::Delete(delete) => {
+                context.claim_written_catalog()?;
+                context.delete_rows(&delete).await?
+            }
+            Command::Attach(attach) => self.attach_catalog(context, attach).await?,
+            Command::Detach { name, may_be_missing } => self.detach_catalog(context, &name, may_be_missing)?,
             Command::CopyTo(copy) => context.copy_rows(copy).await?,
             Command::Refresh(name) => context.refresh_view(&name.shared_name).await?,
         };
+        if let Some(name) = context.connection.written_catalog_name.take() {
+            change.description += &format!(" in catalog `{name}`");
+        }
         if is_transactional && context.connection.transaction.is_some() {
             (change.dataset_version, change.is_pending) = (None, true);
         }
@@ -469,7 +496,11 @@ impl Session {
     ) -> Result<Change> {
         let (kind, name) = (definition.kind, definition.name.clone());
         let has_reader = !(self.has_one_text && outlasts_text);
-        match definition.is_temporary.unwrap_or(kind == ObjectKind::Macro && has_reader) {
+        let is_temporary = definition.is_temporary.unwrap_or(kind == ObjectKind::Macro && has_reader);
+        if !is_temporary {
+            context.claim_written_catalog()?;
+        }
+        match is_temporary {
             false if kind == ObjectKind::Table => return context.create_table(&definition).await,
             false if let Some(column) = &definition.partition_column => {
                 return context.create_materialized_view(&definition, column).await;

@@ -25,6 +25,14 @@ pub(crate) fn has_shared_object(version: &DatasetVersion, kind: ObjectKind, name
 }
 
 impl StatementContext<'_> {
+    /// Plans `query` on `version` of the catalog that the statement changes.
+    pub(super) async fn check_stored_query(&self, query: &str, version: &DatasetVersion) -> Result<()> {
+        // Other users have neither this session's definitions nor its local tables.
+        let mut options = QueryOptions { local_tables: Vec::new(), ..self.options.clone() };
+        options.sql.session = Default::default();
+        self.connection.prepare_query(query, &options, Some(version), None, self.watcher).await.map(drop)
+    }
+
     pub(super) async fn create_shared_definition(&self, definition: &Definition) -> Result<Change> {
         let (catalog, Definition { kind, name, sql, .. }) = (self.get_catalog(), definition);
         definition.refuse_parameters()?;
@@ -41,12 +49,11 @@ impl StatementContext<'_> {
                 let entry = replace_macro(version.macros.get(&key), sql);
                 version.macros.insert(key, entry);
             }
-            // Other users have neither this session's definitions nor its local tables.
-            let mut options = QueryOptions { local_tables: Vec::new(), ..self.options.clone() };
-            options.sql.session = Default::default();
-            let query = definition.create_check_query();
-            let query = if *kind == ObjectKind::Macro { format!("{sql}\n;{query}") } else { query };
-            self.connection.prepare_query(&query, &options, Some(&version), None, self.watcher).await?;
+            let query = match kind {
+                ObjectKind::Macro => format!("{sql}\n;{}", definition.create_check_query()),
+                _ => self.connection.format_description(name),
+            };
+            self.check_stored_query(&query, &version).await?;
             Result::Ok(Some(version))
         };
         Ok(match catalog.update_version(catalog.load_version(None).await?, edit_version).await? {

@@ -2,12 +2,15 @@
 //!
 //! Invariants: a transaction commits only if each of its statements has succeeded. None of its writes is reported as
 //! committed before that. A statement joins only a transaction that its own text or its own caller has begun.
+//! A transaction changes one catalog, and reads one snapshot of each other, which its commit does not validate.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::ThreadId;
 use std::time::Duration;
 
+use coldq_aws::ObjectLocation;
 use coldq_catalog::{PrivateVersion, ReadSet};
 use coldq_sql::{Command, ObjectKind};
 use futures::future::join_all;
@@ -34,7 +37,9 @@ struct TransactionLog {
 
 #[derive(Default)]
 pub(crate) struct Transaction {
-    pub version: Arc<PrivateVersion>,
+    /// By the URL of their catalog.
+    versions: Mutex<BTreeMap<ObjectLocation, Arc<PrivateVersion>>>,
+    written_catalog_url: OnceLock<ObjectLocation>,
     log: Mutex<TransactionLog>,
     /// See [`QueryOptions::caller`].
     owner: Option<ThreadId>,
@@ -50,7 +55,25 @@ fn create_refusal<T>(message: &str) -> Result<T> {
     Err(ClientError::Planning(message.to_owned()))
 }
 
+impl StatementContext<'_> {
+    /// Call it before a change of a catalog. Fails if an open transaction changes another.
+    pub(super) fn claim_written_catalog(&self) -> Result<()> {
+        let url = self.connection.get_catalog_url();
+        let transaction = self.connection.transaction.as_ref();
+        match transaction.map(|transaction| transaction.written_catalog_url.get_or_init(|| url.clone())) {
+            Some(other) if other != url => create_refusal(&format!(
+                "a transaction writes to one catalog, so it cannot change `{url}` after `{other}`; use two transactions"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Transaction {
+    pub fn get_version(&self, catalog_url: &ObjectLocation) -> Arc<PrivateVersion> {
+        self.versions.lock().entry(catalog_url.clone()).or_default().clone()
+    }
+
     pub fn add_write(&self, write: PendingWrite) {
         self.log.lock().writes.push(write);
     }
@@ -64,13 +87,18 @@ impl Transaction {
     }
 
     /// Fails if `command` cannot run in the transaction. Otherwise records the name that it looks up outside its queries.
-    pub(super) fn admit_command(&self, statement: &str, command: &Command, options: &QueryOptions) -> Result<()> {
+    pub(super) fn admit_command(
+        &self,
+        statement: &str,
+        command: &Command,
+        context: &StatementContext<'_>,
+    ) -> Result<()> {
         let (kind, name) = match command {
             Command::Begin | Command::Commit | Command::Rollback => return Ok(()),
             _ if self.has_failed.load(Ordering::SeqCst) => {
                 return create_refusal("the transaction has failed, so no statement runs until ROLLBACK");
             }
-            _ if options.dataset_version.is_some() => {
+            _ if context.options.dataset_version.is_some() => {
                 return create_refusal("a statement with a dataset_version cannot run in a transaction");
             }
             Command::CopyTo(_) => {
@@ -80,6 +108,9 @@ impl Transaction {
                 return create_refusal(
                     "REFRESH cannot run in a transaction; the view has the transaction's rows without it",
                 );
+            }
+            Command::Attach(_) | Command::Detach { .. } => {
+                return create_refusal("ATTACH and DETACH cannot run in a transaction; run them before BEGIN");
             }
             Command::Query | Command::Setting => return Ok(()),
             Command::Create(definition) if definition.is_temporary == Some(true) => return Ok(()),
@@ -91,7 +122,7 @@ impl Transaction {
         let mut reads = ReadSet::default();
         let names = if kind == ObjectKind::Macro { &mut reads.macro_names } else { &mut reads.relation_names };
         names.insert(name.to_ascii_lowercase());
-        self.version.record_reads(reads);
+        context.connection.record_reads(reads);
         self.log.lock().statements.push(statement.trim().to_owned());
         Ok(())
     }
@@ -207,14 +238,15 @@ impl Session {
         }
         let TransactionLog { statements, mut writes, definition_edits } = std::mem::take(&mut *transaction.log.lock());
         let statement = format!("BEGIN; {}; COMMIT", statements.join("; "));
-        let connection = self.connection.with_new_meter().with_statement(&statement);
+        let url = transaction.written_catalog_url.get().unwrap_or(&self.connection.catalog_url);
+        let connection = self.connection.with_only_catalog(url.clone()).with_new_meter().with_statement(&statement);
         let deadline = context.options.create_deadline(context.watcher);
         let commit = if transaction.has_failed.load(Ordering::SeqCst) {
             Err(ClientError::FailedTransaction)
         } else if is_commit {
             let directories = writes.iter().map(|write| write.directory.clone()).collect_vec();
             let catalog = connection.get_catalog().with_deadline(deadline.clone());
-            catalog.commit_private_version(&transaction.version, &directories).await.map_err(ClientError::from)
+            catalog.commit_private_version(&transaction.get_version(url), &directories).await.map_err(ClientError::from)
         } else {
             Err(ClientError::RolledBack)
         };

@@ -43,15 +43,12 @@ impl StatementContext<'_> {
     async fn check_destination(&self, destination: &Destination) -> Result<()> {
         let prefix = if destination.is_one_file { destination.url.clone() } else { destination.url.join("") };
         let deployment = &self.connection.deployment;
-        let own_prefixes = [
-            self.connection.get_catalog().get_root().clone(),
-            deployment.locate_record_prefix(),
-            deployment.locate_outcome_prefix(),
-            deployment.locate_result_prefix(),
-        ];
+        let own_prefixes =
+            [deployment.locate_record_prefix(), deployment.locate_outcome_prefix(), deployment.locate_result_prefix()];
         let scratch_prefixes =
             (0..deployment.scratch_bucket_count).map(|index| deployment.locate_scratch_prefix(index));
-        let mut own_prefixes = own_prefixes.into_iter().chain(scratch_prefixes);
+        let mut own_prefixes =
+            own_prefixes.into_iter().chain(self.connection.list_catalog_roots()).chain(scratch_prefixes);
         if own_prefixes.any(|own| own.bucket == prefix.bucket && prefix.key.starts_with(&own.key)) {
             return Err(destination.create_error("coldq keeps its own records there"));
         }

@@ -63,7 +63,8 @@ impl StatementContext<'_> {
 
         let mut options = QueryOptions { earlier_cost, preserves_insertion_order: true, ..self.options.clone() };
         options.sql.delete_target = Some(DeleteTarget::Table);
-        let sql = label_query(&format!("DELETE FROM {name}"), &self.prepend_definitions(&delete.query));
+        let sql =
+            label_query(&format!("DELETE FROM {}", self.qualify_name(name)), &self.prepend_definitions(&delete.query));
         let statement = self.connection.prepare_query(&sql, &options, Some(&read_version), None, self.watcher).await?;
         Ok(PreparedDeletion { statement, version, stored_table, table })
     }

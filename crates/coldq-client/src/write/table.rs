@@ -45,7 +45,7 @@ impl StatementContext<'_> {
         self.connection.get_catalog().with_deadline(self.options.create_deadline(self.watcher))
     }
 
-    /// The query reads `base`, against which the commit detects conflicts, unless `options` names a version.
+    /// The query reads `base`, against which the commit detects conflicts, unless `options` names a version of its catalog.
     async fn write_new_rows(
         &self,
         label: &str,
@@ -56,7 +56,7 @@ impl StatementContext<'_> {
     ) -> Result<Write> {
         let (connection, sql) = (&self.connection, label_query(label, &self.prepend_definitions(query)));
         let sink = FileSink { substituted_types, ..connection.create_file_sink() };
-        let version = options.dataset_version.is_none().then_some(base);
+        let version = (options.dataset_version.is_none() || connection.written_catalog_name.is_some()).then_some(base);
         let statement =
             connection.prepare_query(&sql, &preserve_row_order(options), version, Some(&sink), self.watcher).await?;
         connection.run_write(statement, sink, self.watcher).await
@@ -74,8 +74,15 @@ impl StatementContext<'_> {
                 table.url
             )));
         }
-        let write =
-            self.write_new_rows(&format!("CREATE TABLE {name}"), &definition.sql, &self.options, base, None).await?;
+        let write = self
+            .write_new_rows(
+                &format!("CREATE TABLE {}", self.qualify_name(name)),
+                &definition.sql,
+                &self.options,
+                base,
+                None,
+            )
+            .await?;
         let commit = write.commit_new_table(base, name).await;
         if let Err(ClientError::TableChanged(_)) = commit
             && let Ok(Some(change)) = resolve_conflict(definition, true)
@@ -98,7 +105,13 @@ impl StatementContext<'_> {
         options.sql.insert_target = Some(InsertTarget { column_types: table.list_column_types(), columns });
         let substituted_types = table.list_substitutions().into_iter().map(|column| column.types).collect();
         let write = self
-            .write_new_rows(&format!("INSERT INTO {name}"), &query, &options, &version, Some(substituted_types))
+            .write_new_rows(
+                &format!("INSERT INTO {}", self.qualify_name(&name)),
+                &query,
+                &options,
+                &version,
+                Some(substituted_types),
+            )
             .await?;
         let commit_rows = async {
             if write.count_rows() == 0 {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldq_aws::{ObjectLocation, ObjectSummary};
-use coldq_protocol::{FailureKind, QueryFailure, QueryId, encode_record};
+use coldq_protocol::{FailureKind, QueryFailure, QueryId, QueryRecord, encode_record};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -121,9 +121,9 @@ impl QueryClient {
             .await
     }
 
-    /// Returns the lowest dataset version that a running query reads.
-    pub async fn find_first_pinned_version(&self) -> Result<Option<u64>, RuntimeError> {
-        Ok(self.list_running_queries().await?.iter().filter_map(|stored| stored.record.dataset_version).min())
+    /// Returns the records of the running queries, which name the dataset versions that they read.
+    pub async fn list_running_records(&self) -> Result<Vec<QueryRecord>, RuntimeError> {
+        Ok(self.list_running_queries().await?.into_iter().map(|stored| stored.record).collect())
     }
 
     /// Returns the readable records that have no outcome, and whose deadline has not passed.

@@ -56,7 +56,10 @@ impl Binder<'_> {
         let table = match target {
             DeleteTarget::Table => self.bind_table(name)?,
             DeleteTarget::Sources(provider) => {
-                let mut sources = self.scan_table(&TableName::from_path(name).shared_name, provider)?;
+                let name = TableName::from_path(name);
+                let attached_name = self.options.shared.attached.resolve_name(&name);
+                let mut sources =
+                    self.scan_table(attached_name.map_or(&name.shared_name, |(_, own_name)| own_name), provider)?;
                 sources.columns.iter_mut().for_each(|column| column.virtual_columns.clear());
                 sources
             }

@@ -62,6 +62,7 @@ impl Relation {
             let column = &mut self.columns[index];
             column.name = name.expect("the suffixes are unbounded");
             column.table_name = alias.map(|alias| alias.name.value.clone()).or(column.table_name.take());
+            column.catalog_name.take_if(|_| alias.is_some());
         }
         Ok(self)
     }

@@ -2,6 +2,7 @@
 
 use coldq_functions::types::{VARCHAR, format_type};
 use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::table_lookup::{SHARED_PREFIX, TEMPORARY_PREFIX};
@@ -28,6 +29,22 @@ struct ListedTable {
 }
 
 impl Binder<'_> {
+    /// Returns the query of `SHOW TABLES [FROM qualifier]`.
+    pub fn format_table_listing(&self, qualifier: Option<&ast::ObjectName>) -> Result<String> {
+        let mut catalog_names = "'memory', 'temp'".to_owned();
+        if let Some(path) = qualifier {
+            let text = path.0.iter().filter_map(|part| Some(part.as_ident()?.value.to_ascii_lowercase())).join(".");
+            let name = if text == "main" { "memory" } else { text.strip_suffix(".main").unwrap_or(&text) };
+            if name != "memory" && !self.options.shared.attached.catalog_names.contains(name) {
+                return plan_err!("SHOW TABLES FROM `{path}` is not supported: no attached catalog has that name");
+            }
+            catalog_names = format!("'{}'", name.replace('\'', "''"));
+        }
+        Ok(format!(
+            "SELECT table_name AS name FROM information_schema.tables WHERE table_catalog IN ({catalog_names}) ORDER BY name"
+        ))
+    }
+
     fn list_tables(&self) -> Vec<ListedTable> {
         let (options, definitions) = (self.options, self.definitions);
         let create_table =
@@ -73,7 +90,10 @@ impl Binder<'_> {
         self.has_listed_columns |= view_name == "columns";
         let mut rows = Vec::new();
         for table in self.list_tables() {
-            let create_row = |last: &str| [table.database, "main", &table.name, last].map(Typed::from_text);
+            let attached_name =
+                self.options.shared.attached.split_key(&table.name).filter(|_| table.database != "temp");
+            let (database, name) = attached_name.unwrap_or((table.database, &table.name));
+            let create_row = |last: &str| [database, "main", name, last].map(Typed::from_text);
             if view_name == "tables" {
                 rows.push(create_row(table.table_type).into());
                 continue;

@@ -84,6 +84,8 @@ fn check_count(description: &str, count: usize, max_count: usize) -> Result<()> 
 #[derive(Debug, Clone)]
 struct ScopeColumn {
     table_name: Option<String>,
+    /// Set on the columns of a stored table or view without an alias. `catalog.table.name` reaches them too.
+    catalog_name: Option<String>,
     name: String,
     value: Typed,
     /// Set on the two inputs of a `USING` column: only `table.name` and `table.*` reach them.
@@ -102,6 +104,7 @@ impl ScopeColumn {
     fn new(name: impl Into<String>, value: Typed) -> Self {
         Self {
             table_name: None,
+            catalog_name: None,
             name: name.into(),
             value,
             needs_qualifier: false,
@@ -113,7 +116,12 @@ impl ScopeColumn {
     }
 
     fn belongs_to(&self, table_name: &str) -> bool {
-        self.table_name.as_deref().is_some_and(|own_name| is_same_name(own_name, table_name))
+        let Some(own_name) = &self.table_name else { return false };
+        let qualified_name = table_name.split_once('.').zip(self.catalog_name.as_ref());
+        is_same_name(own_name, table_name)
+            || qualified_name.is_some_and(|((catalog_name, name), own_catalog_name)| {
+                is_same_name(catalog_name, own_catalog_name) && is_same_name(name, own_name)
+            })
     }
 }
 

@@ -109,6 +109,19 @@ impl<'a, 'b> Scope<'a, 'b> {
             {
                 (parameter.value.clone(), fields)
             }
+            [catalog, schema, table, name, fields @ ..]
+                if is_same_name(&schema.value, "main")
+                    && let Some(value) =
+                        self.resolve_name(Some(&format!("{}.{}", catalog.value, table.value)), &name.value)? =>
+            {
+                (value, fields)
+            }
+            [catalog, table, name, fields @ ..]
+                if let Some(value) =
+                    self.resolve_name(Some(&format!("{}.{}", catalog.value, table.value)), &name.value)? =>
+            {
+                (value, fields)
+            }
             [table, name, fields @ ..] if let Some(value) = self.resolve_name(Some(&table.value), &name.value)? => {
                 (value, fields)
             }
@@ -259,10 +272,11 @@ fn find_value(columns: &[ScopeColumn], table_name: Option<&str>, name: &str) -> 
         return Ok(Some(column.value.clone()));
     }
     let virtual_columns = columns.iter().flat_map(|first| {
-        first
-            .virtual_columns
-            .iter()
-            .map(|column| ScopeColumn { table_name: first.table_name.clone(), ..column.clone() })
+        first.virtual_columns.iter().map(|column| ScopeColumn {
+            table_name: first.table_name.clone(),
+            catalog_name: first.catalog_name.clone(),
+            ..column.clone()
+        })
     });
     match find_column(&virtual_columns.collect_vec(), table_name, name)?.map(|column| column.value.clone()) {
         Some(value) if value.expr.try_as_col().is_some_and(|column| column.name == REFUSED_COLUMN) => {

@@ -43,8 +43,9 @@ impl Binder<'_> {
         let macros = definitions.table_macros.values().flat_map(|definition| [&definition.body; 2]);
         let readers = definitions.tables.iter().map(|table| &table.query).chain(macros).chain([query]);
         let scalar_macros = definitions.macros.values().map(|definition| &definition.body);
-        let reference_count: usize = (readers.clone().map(|reader| count_references(reader, name)))
-            .chain(scalar_macros.clone().map(|body| 2 * count_references(body, name)))
+        let own_name = self.options.shared.attached.split_key(name).map_or(name.as_str(), |(_, own_name)| own_name);
+        let reference_count: usize = (readers.clone().map(|reader| count_references(reader, own_name)))
+            .chain(scalar_macros.clone().map(|body| 2 * count_references(body, own_name)))
             .sum();
         let previous_id = MaterializedCteId::next();
         let mut relation = match self.options.shared.materialized_views.get(name).filter(|_| definitions.is_shared) {
@@ -98,23 +99,50 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_table(&mut self, path: &ast::ObjectName) -> Result<Relation> {
-        let TableName { shared_name, temporary_name, is_qualified } = TableName::from_path(path);
-        let temporary_key = temporary_name.as_ref().map(|name| format!("{TEMPORARY_PREFIX}{name}"));
-        for key in (!is_qualified).then(|| shared_name.clone()).into_iter().chain(temporary_key) {
-            if let Some(relation) = self.read_common_table(&key)? {
-                return Ok(relation);
+        let (name, attached) = (TableName::from_path(path), &self.options.shared.attached);
+        let attached_name = attached.resolve_name(&name);
+        let key = attached_name.map_or(name.shared_name.as_str(), |(key, _)| key);
+        match (self.bind_temporary_table(&name)?, attached.errors.get(&key.to_ascii_lowercase()), attached_name) {
+            (Some(relation), _, None) => Ok(relation),
+            (Some(_), _, Some(_)) => {
+                plan_err!("`{path}` may name a temporary table or one of an attached catalog; rename the temporary one")
+            }
+            (None, Some(message), _) => plan_err!("{message}"),
+            (None, None, None) if attached.split_key(key).is_some() => {
+                plan_err!(
+                    "the shared catalog has no table `{key}`; without quotes or a prefix, that names an attached one"
+                )
+            }
+            (None, None, _) => {
+                let mut relation = self.bind_stored_table(path, key, name.is_qualified)?;
+                let (catalog_name, own_name) = attached.split_key(key).unzip();
+                for column in &mut relation.columns {
+                    column.catalog_name = Some(catalog_name.unwrap_or("memory").to_owned());
+                    column.table_name = own_name.map(str::to_owned).or(column.table_name.take());
+                }
+                Ok(relation)
             }
         }
-        let local_name = temporary_name.filter(|name| self.is_local_table(name));
-        if let Some((name, provider)) =
-            local_name.and_then(|name| self.tables.iter().find(|(other, _)| is_same_name(other, &name)))
-        {
-            return self.scan_table(name, provider);
+    }
+
+    /// Returns `None` unless `name` is that of a common table expression, or of a temporary or local table.
+    fn bind_temporary_table(&mut self, name: &TableName) -> Result<Option<Relation>> {
+        let temporary_key = name.temporary_name.as_ref().map(|name| format!("{TEMPORARY_PREFIX}{name}"));
+        for key in (!name.is_qualified).then(|| name.shared_name.clone()).into_iter().chain(temporary_key) {
+            if let Some(relation) = self.read_common_table(&key)? {
+                return Ok(Some(relation));
+            }
         }
+        let local_name = name.temporary_name.as_ref().filter(|name| self.is_local_table(name));
+        let table = local_name.and_then(|name| self.tables.iter().find(|(other, _)| is_same_name(other, name)));
+        table.map(|(name, provider)| self.scan_table(name, provider)).transpose()
+    }
+
+    fn bind_stored_table(&mut self, path: &ast::ObjectName, shared_name: &str, is_qualified: bool) -> Result<Relation> {
         if let Some(relation) = self.read_common_table(&format!("{SHARED_PREFIX}{shared_name}"))? {
             return Ok(relation);
         }
-        if let Some((name, message)) = self.view_errors.iter().find(|(name, _)| is_same_name(name, &shared_name)) {
+        if let Some((name, message)) = self.view_errors.iter().find(|(name, _)| is_same_name(name, shared_name)) {
             return plan_err!("in view `{name}`: {message}");
         }
         if let Some((schema, view_name)) = shared_name.rsplit_once('.').filter(|_| is_qualified)
@@ -122,11 +150,11 @@ impl Binder<'_> {
         {
             return self.bind_information_schema(&view_name.to_ascii_lowercase());
         }
-        let tables = if self.is_local_table(&shared_name) { &self.options.shared.tables } else { self.tables };
-        match tables.iter().find(|(other, _)| is_same_name(other, &shared_name)) {
+        let tables = if self.is_local_table(shared_name) { &self.options.shared.tables } else { self.tables };
+        match tables.iter().find(|(other, _)| is_same_name(other, shared_name)) {
             Some((name, provider)) => self.scan_table(name, provider),
             None => {
-                plan_err!("table `{path}` does not exist{}", describe_candidates(&shared_name, "tables", tables.keys()))
+                plan_err!("table `{path}` does not exist{}", describe_candidates(shared_name, "tables", tables.keys()))
             }
         }
     }

@@ -43,6 +43,8 @@ pub enum ConflictAction {
 pub struct Definition {
     pub kind: ObjectKind,
     pub name: String,
+    /// See [`crate::TableName::attached_key`].
+    pub attached_key: Option<String>,
     pub on_conflict: ConflictAction,
     /// `None` without `TEMP` or `PERSISTENT`.
     pub is_temporary: Option<bool>,

@@ -2,6 +2,7 @@
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::tokenizer::Token;
+use itertools::Itertools;
 
 use super::{CommandParser, Delete};
 use crate::TableName;
@@ -35,9 +36,13 @@ impl<'a> CommandParser<'a> {
 
     pub(super) fn parse_delete(&mut self, with_clause: &str) -> Result<Delete> {
         self.expect_words("from")?;
-        let table_name = TableName::from_parts(&self.parse_path()?);
+        let parts = self.parse_path()?;
+        let table_name = TableName::from_parts(&parts);
         // No common table expression hides a qualified name.
-        let mut tables = format!("memory.{}", quote_name(&table_name.shared_name));
+        let mut tables = match table_name.attached_key {
+            Some(_) => parts.iter().map(|part| quote_name(part)).join("."),
+            None => format!("memory.{}", quote_name(&table_name.shared_name)),
+        };
         if self.accept_words("as") || !self.tokens.is_empty() && !self.is_at_keyword(&CLAUSE_KEYWORDS) {
             tables += &format!(" AS {}", quote_name(&self.parse_name()?));
         }

@@ -3,6 +3,7 @@
 //! Invariant: a statement has the same kind and name when the session runs it and when it is planned with a query.
 //! The queries, expressions and parameter lists inside it stay text, which [`crate::parser`] reads.
 
+mod attach;
 mod definition;
 mod delete;
 
@@ -11,6 +12,7 @@ use datafusion::common::{DataFusionError, Result, not_impl_err, plan_datafusion_
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 
+pub use self::attach::Attach;
 pub use self::definition::{ConflictAction, Definition, ObjectKind};
 use crate::parser::{LocatedToken, scan_tokens};
 use crate::text::{quote_name, tokenize_sql};
@@ -65,6 +67,11 @@ pub enum Command {
     Delete(Delete),
     CopyTo(CopyTo),
     Refresh(TableName),
+    Attach(Attach),
+    Detach {
+        name: String,
+        may_be_missing: bool,
+    },
 }
 
 impl Command {
@@ -88,6 +95,7 @@ impl Command {
             Ok(Self::Create(Definition {
                 kind,
                 name,
+                attached_key: None,
                 on_conflict,
                 is_temporary: Some(true),
                 sql: parser.get_remaining_text(),
@@ -112,6 +120,10 @@ impl Command {
             parser.expect_words("materialized view")?;
             let name = TableName::from_parts(&parser.parse_path()?);
             parser.expect_end().map(|()| Self::Refresh(name))
+        } else if parser.accept_words("attach") {
+            parser.parse_attach().map(Self::Attach)
+        } else if parser.accept_words("detach") {
+            parser.parse_detach()
         } else if parser.accept_words("copy") {
             parser.parse_copy().map(Self::CopyTo)
         } else if let Some(with_clause) = parser.accept_delete() {
@@ -306,6 +318,7 @@ impl CommandParser<'_> {
         if on_conflict == ConflictAction::Fail && self.accept_words("if not exists") {
             on_conflict = ConflictAction::Skip;
         }
+        let attached_key = TableName::from_parts(&CommandParser { ..*self }.parse_path()?).attached_key;
         let name = self.parse_new_name(kind, is_temporary == Some(true))?;
         let mut partition_column = None;
         let sql = match kind {
@@ -335,7 +348,7 @@ impl CommandParser<'_> {
             ObjectKind::Table => return Err(self.create_error("a list of columns, or `AS` and a query")),
             _ => format!("CREATE TEMP {kind} {} {}", quote_name(&name), self.get_remaining_text().trim_end()),
         };
-        Ok(Definition { kind, name, on_conflict, is_temporary, sql, parameter: None, partition_column })
+        Ok(Definition { kind, name, attached_key, on_conflict, is_temporary, sql, parameter: None, partition_column })
     }
 
     /// Returns the text of a column's type. The SQL front end checks it.

@@ -68,9 +68,10 @@ fn check_statement(statement: &Statement) -> Result<()> {
             };
             !(*verbose || *query_plan || *estimate) && format.is_none() && options.iter().flatten().all(is_analyze)
         }
-        Statement::ShowTables { .. } => {
-            let text = statement.to_string().to_lowercase().replace('"', "");
-            ["", " from main", " from memory", " from memory.main"].contains(&text.trim_start_matches("show tables"))
+        Statement::ShowTables { show_options, .. } => {
+            let qualifier = show_options.show_in.as_ref().and_then(|clause| clause.parent_name.as_ref());
+            let source = qualifier.map(|name| format!(" FROM {name}")).unwrap_or_default();
+            statement.to_string() == format!("SHOW TABLES{source}")
         }
         _ => true,
     };

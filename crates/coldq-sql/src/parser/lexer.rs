@@ -4,6 +4,7 @@
 //! statement is classified, and when it is parsed.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use datafusion::common::Result;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer, Whitespace};
@@ -39,6 +40,14 @@ pub(crate) fn scan_tokens(sql: &str) -> (Vec<LocatedToken>, Result<()>) {
     let sql = normalize_comment_ends(sql);
     let (tokens, status) = tokenize_prefix(&sql);
     (locate_tokens(&sql, tokens).filter(|located| !is_blank(&located.token)).collect(), status)
+}
+
+/// Returns the byte offset of each token by the start of its span, which identifiers keep in the syntax tree.
+pub(crate) fn find_byte_offsets(sql: &str) -> BTreeMap<Location, usize> {
+    let sql = normalize_comment_ends(sql);
+    let tokens = tokenize_prefix(&sql).0;
+    let locations: Vec<_> = tokens.iter().map(|token| token.span.start).collect();
+    locations.into_iter().zip(locate_tokens(&sql, tokens).map(|located| located.byte_offset)).collect()
 }
 
 /// Returns the tokens for the parser, with each `?` numbered.

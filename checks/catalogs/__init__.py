@@ -1,0 +1,1 @@
+"""Random statements on two catalogs, compared with a serial run in DuckDB."""

@@ -1,0 +1,208 @@
+"""`ATTACH`: names resolve as in DuckDB, and a statement changes at most one catalog."""
+
+import csv
+import io
+import json
+from collections import Counter
+
+import duckdb
+import pytest
+
+from checks.catalogs.sequence import Sequence
+from harness.objects import get_root_key, list_paths, read_object
+from tests.support.command_errors import get_error
+from tests.support.statements import run_sql
+
+DEFINITIONS = [
+    "CREATE TABLE t AS SELECT 1 AS n, 'shared t' AS source",
+    "CREATE TABLE u AS SELECT 1 AS n, 'shared u' AS source",
+    "CREATE TABLE mine.t AS SELECT 1 AS n, 'mine t' AS source",
+    "CREATE TABLE other.main.t AS SELECT 1 AS n, 'other t' AS source",
+    "CREATE VIEW mine.own AS FROM t",
+    "CREATE VIEW mine.fallback AS FROM u",
+    "CREATE VIEW mine.qualified AS FROM main.t UNION ALL FROM memory.t UNION ALL FROM MINE.t UNION ALL FROM other.t",
+    "CREATE VIEW shared AS FROM mine.qualified UNION ALL FROM t",
+    "CREATE VIEW other.nested (k, text) AS FROM shared UNION ALL FROM mine.own UNION ALL FROM t",
+    "CREATE VIEW mine.hidden AS WITH t AS (SELECT 2 * n AS n FROM t) SELECT t.n, b.source FROM t, own b",
+    "CREATE VIEW mine.forms AS -- é\nSELECT 'é', (SELECT max(source) FROM \"T\") AS m, t.n FROM (FROM t SELECT n) t",
+    "CREATE VIEW mine.pivoted AS PIVOT t ON source IN ('mine t') USING sum(n)",
+    "CREATE VIEW mine.series AS WITH RECURSIVE r AS (SELECT n FROM t UNION ALL SELECT n + 1 FROM r WHERE n < 3) FROM r",
+]
+VIEW_NAMES = ["mine.own", "mine.fallback", "mine.main.qualified", "shared", "other.nested", "mine.hidden"]
+QUERIES = [
+    *(f"FROM {name}" for name in [*VIEW_NAMES, "mine.forms", "mine.pivoted", "mine.series"]),
+    "SELECT t.source, t.rowid FROM Mine.T",
+    "SELECT mine.t.source AS a, memory.t.source AS b, other.main.t.source AS c FROM mine.t, t, other.t",
+    "SELECT own.* FROM mine.own",
+    "CREATE TEMP TABLE t AS SELECT 5 AS n, 'temp' AS source; FROM mine.own UNION ALL FROM mine.t UNION ALL FROM t",
+    "CREATE TEMP VIEW w AS FROM mine.t; FROM w",
+    "SET VARIABLE x = (SELECT source FROM mine.own); SELECT getvariable('x')",
+    "SHOW TABLES",
+    "SHOW TABLES FROM mine",
+    "SELECT table_catalog, table_name, table_type FROM information_schema.tables",
+    "SELECT table_catalog, table_name, column_name FROM information_schema.columns",
+]
+
+
+class Catalogs:
+    """The shared catalog, with `mine` and `other` attached before each text."""
+
+    def __init__(self, cloud, name):
+        self.cloud = cloud.with_catalog(f"{name}/shared")
+        self.own = cloud.with_catalog(f"{name}/mine")
+        self.url = self.own.variables["COLDQ_URL"]
+        self.attachments = f"ATTACH '{self.url}' AS mine; ATTACH DATABASE 's3://{cloud.bucket}/{name}/other/';"
+
+    def run_sql(self, sql, *arguments):
+        return run_sql(self.cloud, self.attachments + sql, *arguments)
+
+    def get_error(self, sql, *arguments):
+        return get_error(self.cloud, "query", self.attachments + sql, *arguments)
+
+
+@pytest.fixture(scope="module")
+def defined(cloud, tmp_path_factory):
+    catalogs = Catalogs(cloud, tmp_path_factory.mktemp("attached").name)
+    catalogs.run_sql(";".join(DEFINITIONS))
+    return catalogs
+
+
+@pytest.fixture
+def catalogs(cloud, tmp_path):
+    catalogs = Catalogs(cloud, tmp_path.name)
+    catalogs.run_sql("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE mine.t AS SELECT 2 AS n")
+    return catalogs
+
+
+@pytest.mark.parametrize("sql", QUERIES)
+def test_names_resolve_as_in_duckdb(defined, sql):
+    with duckdb.connect(config={"threads": 1}) as connection:
+        connection.execute(";".join(["ATTACH ':memory:' AS mine; ATTACH ':memory:' AS other", *DEFINITIONS]))
+        expected = [",".join(map(str, row)) for row in connection.execute(sql).fetchall()]
+    assert sorted(defined.run_sql(sql)) == sorted(expected)
+
+
+@pytest.mark.parametrize(
+    ("sql", "message"),
+    [
+        ("FROM own", "does not exist"),
+        ("FROM mine.u", "does not exist"),
+        ("FROM memory.mine.t", "shared catalog has no table"),
+        ("SELECT t.n FROM t, mine.t", "ambiguous"),
+        ("DETACH mine; FROM shared", "`mine.qualified` does not exist"),
+        ("DETACH missing", "no attached catalog"),
+        ("ATTACH 's3://bucket/x' AS MINE", "attached already"),
+        ("ATTACH 's3://bucket/x' AS main", "cannot have the name"),
+        ("ATTACH 's3://bucket/x' AS x (TYPE sqlite)", "not TYPE"),
+        ("ATTACH 'x.duckdb' AS x", "does not start with s3://"),
+        ("ATTACH '{url}-new' AS x (READ_ONLY)", "has no catalog"),
+        ("ATTACH '{url}/' AS x", "attached already as `mine`"),
+        ("ATTACH '{url}//x' AS x", "doubled slash"),
+        ("ATTACH '{url}/catalog/data' AS x", "overlaps"),
+        ("ATTACH '{shared}' AS x", "it is COLDQ_URL"),
+        ("ATTACH '{shared}/catalog' AS x", "overlaps"),
+        ("ATTACH '{shared}/results/x' AS x", "overlaps"),
+        ("ATTACH 's3://{bucket}-scratch-00/x'", "scratch bucket"),
+        ("ATTACH OR REPLACE '{url}' AS mine (READ_ONLY); DROP TABLE mine.t", "read-only"),
+        ("ATTACH OR REPLACE '{url}' AS mine (DATASET_VERSION 1); DELETE FROM mine.t", "read-only"),
+        ("ATTACH OR REPLACE '{url}' AS mine (DATASET_VERSION 999)", "in catalog `mine`"),
+        ("BEGIN; DETACH mine; COMMIT", "before BEGIN"),
+        ("BEGIN; DELETE FROM mine.t; DELETE FROM t; COMMIT", "writes to one catalog"),
+        ("BEGIN; DROP VIEW shared; DROP VIEW mine.own; COMMIT", "writes to one catalog"),
+        ("CREATE TEMP TABLE mine.t AS SELECT 1; FROM mine.t", "temporary"),
+        ("CREATE PERSISTENT MACRO mine.f() AS 1", "only schema of a macro"),
+        ("CREATE MATERIALIZED VIEW m PARTITION BY n AS FROM mine.t", "`mine.t` of another catalog"),
+        ("CREATE MATERIALIZED VIEW mine.m PARTITION BY n AS FROM memory.t", "`t` of another catalog"),
+        ("CREATE MATERIALIZED VIEW mine.m PARTITION BY n AS FROM fallback", "`u` of another catalog"),
+        ("CREATE MATERIALIZED VIEW mine.m PARTITION BY n AS FROM other.t", "`other.t` of another catalog"),
+        ("CREATE VIEW mine.x AS WITH RECURSIVE t AS (SELECT 1 UNION FROM t) FROM t", "recursive table"),
+        ("COPY t TO '{url}/catalog/data/x'", "own records"),
+    ],
+)
+def test_refused_statement_changes_no_catalog(defined, sql, message):
+    def list_versions():
+        return [list_paths(cloud, "catalog/versions/") for cloud in (defined.cloud, defined.own)]
+
+    versions, cloud = list_versions(), defined.cloud
+    error = defined.get_error(sql.format(url=defined.url, shared=cloud.variables["COLDQ_URL"], bucket=cloud.bucket))
+    assert message in error
+    assert list_versions() == versions
+
+
+def test_optional_clauses_skip_or_replace_an_attachment(defined):
+    assert defined.run_sql("ATTACH IF NOT EXISTS 's3://bucket/x' AS mine; FROM mine.t") == ["1,mine t"]
+    sql = f"DETACH IF EXISTS x; DETACH mine; ATTACH OR REPLACE '{defined.url}' AS other (READ_ONLY); FROM other.t"
+    assert defined.run_sql(sql) == ["1,mine t"]
+
+
+def test_view_reads_its_own_catalog_under_any_name(catalogs):
+    catalogs.run_sql("CREATE VIEW mine.v AS FROM mine.t")
+    assert catalogs.run_sql(f"DETACH mine; ATTACH '{catalogs.url}' AS x; FROM x.v") == ["2"]
+    assert run_sql(catalogs.own, "FROM v") == ["2"]
+    assert "does not exist" in catalogs.get_error("DROP TABLE mine.t; FROM mine.v")
+
+
+def test_materialized_view_fails_once_its_input_is_in_another_catalog(catalogs):
+    catalogs.run_sql("CREATE VIEW mine.v AS FROM t; CREATE MATERIALIZED VIEW mine.m PARTITION BY n AS FROM v")
+    assert catalogs.run_sql("REFRESH MATERIALIZED VIEW mine.m; FROM mine.m") == ["2"]
+    catalogs.run_sql("CREATE OR REPLACE VIEW mine.v AS FROM memory.t")
+    assert "another catalog" in catalogs.get_error("FROM mine.m")
+    assert "another catalog" in catalogs.get_error("REFRESH MATERIALIZED VIEW mine.m")
+
+
+def test_macro_with_two_readings_is_refused(catalogs):
+    macros = "CREATE PERSISTENT MACRO f(x) AS x + 10; CREATE PERSISTENT MACRO read_t() AS TABLE FROM t"
+    assert catalogs.run_sql(f"{macros}; CREATE VIEW mine.v AS SELECT f(n) AS n FROM t; FROM mine.v") == ["12"]
+    assert "`memory.t` or `mine.t`" in catalogs.get_error("CREATE VIEW mine.w AS FROM read_t()")
+    assert "`f` of another catalog" in catalogs.get_error("CREATE MATERIALIZED VIEW mine.m PARTITION BY n AS FROM v")
+    run_sql(catalogs.own, "CREATE PERSISTENT MACRO f(x) AS x + 20")
+    assert "macros of an attached catalog" in catalogs.get_error("FROM mine.v")
+    assert catalogs.run_sql("SHOW TABLES FROM mine") == ["t", "v"]
+
+
+def test_shared_name_with_the_catalog_prefix_is_ambiguous(catalogs):
+    assert "another name" in catalogs.get_error("CREATE TABLE memory.mine.t AS SELECT 3 AS n; FROM mine.t")
+    assert "another name" in catalogs.get_error("DROP TABLE mine.t")
+    assert run_sql(catalogs.cloud, "FROM mine.t") == ["3"]
+
+
+def test_records_name_each_pinned_version(catalogs):
+    cloud, url = catalogs.cloud, catalogs.url + "/"
+    catalogs.run_sql("INSERT INTO t VALUES (3); INSERT INTO t VALUES (4)")
+    catalogs.run_sql("INSERT INTO mine.t FROM t", "--dataset-version=1")
+    sql = f"ATTACH '{url}' AS mine; SELECT sum(n)::BIGINT AS total FROM mine.t"
+    result = cloud.run_query(sql)
+    assert result.table["total"].to_pylist() == [3]
+    for statistics in (result.statistics, cloud.estimate_query(sql)):
+        assert (statistics["dataset_version"], statistics["attached_versions"]) == (3, {url: 2})
+    query, insertion, *_ = csv.DictReader(io.StringIO(cloud.run_command("history").stdout))
+    assert query["definitions"] == f"ATTACH '{url}' AS \"mine\" (DATASET_VERSION 2)"
+    assert [insertion[key] for key in ("status", "written_catalog", "committed_version")] == ["succeeded", url, "2"]
+    assert "INSERT INTO mine.t" in cloud.run_command("table", "versions", "--catalog", url).stdout
+    # Without an attached catalog, a record has the fields of earlier releases.
+    query_id = cloud.run_query("FROM t").statistics["query_id"]
+    assert set(json.loads(read_object(cloud, f"queries/{query_id}"))["content"]["record"]["context"]) == {
+        "definitions",
+        "parameters",
+    }
+
+
+def test_deletion_from_an_optimized_table_reads_both_catalogs(catalogs):
+    catalogs.run_sql("INSERT INTO mine.t VALUES (1), (3)")
+    catalogs.cloud.run_command("table", "--catalog", catalogs.url, "optimize", "t", "--sort-by=n")
+    catalogs.run_sql("DELETE FROM mine.t USING memory.t s WHERE t.n = s.n AND mine.t.n > 0")
+    assert catalogs.run_sql("FROM mine.t ORDER BY n") == ["2", "3"]
+    assert catalogs.run_sql("FROM t") == ["1"]
+    assert get_root_key(catalogs.own) in catalogs.run_sql("SELECT min(filename) FROM mine.t")[0]
+
+
+def test_random_statements_equal_a_serial_run(cloud):
+    counts = Counter()
+    for seed in range(2):
+        sequence = Sequence(cloud, seed)
+        try:
+            sequence.run_steps(15)
+        finally:
+            print(f"seed={seed}", *sequence.log, sep="\n")
+        counts += sequence.counts
+    assert counts["statement in mine", "succeeded"] > 0
