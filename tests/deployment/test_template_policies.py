@@ -116,7 +116,11 @@ def test_analyst_maintains_an_own_catalog_and_cannot_change_another(assume_role)
     cloud.run_command("table", "restore", "t", "--dataset-version=2", "--catalog", url)
     cloud.run_command("gc", "--version-retention=0s", "--catalog", url)
     assert cloud.run_command("query", f"ATTACH '{url}' AS mine; FROM mine.v").stdout == "total\n10\n"
-    for sql in ["INSERT INTO t VALUES (1)", "DROP TABLE t", "ATTACH 's3://coldq/users/bob'; CREATE VIEW bob.v AS FROM t"]:
+    for sql in [
+        "INSERT INTO t VALUES (1)",
+        "DROP TABLE t",
+        "ATTACH 's3://coldq/users/bob'; CREATE VIEW bob.v AS FROM t",
+    ]:
         assert "AccessDenied" in cloud.run_command("query", sql, check=False).stderr
     assert [path for path in list_paths(cloud, "catalog/") if "data/" not in path] == [
         path for path in shared_paths if "data/" not in path

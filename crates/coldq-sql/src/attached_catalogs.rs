@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use coldq_catalog::DatasetVersion;
 use datafusion::common::{Result, plan_datafusion_err, plan_err};
 
-use crate::parser::{find_byte_offsets, scan_tokens};
+use crate::parser::scan_tokens;
 use crate::references::list_table_paths;
 use crate::{References, TableName, quote_name};
 
@@ -64,7 +64,8 @@ fn rewrite_view(
     view_name: &str,
     choose_prefix: impl Fn(&TableName, &str, bool) -> Result<Option<(String, usize)>>,
 ) -> Result<String> {
-    let (tokens, byte_offsets) = (scan_tokens(sql).0, find_byte_offsets(sql));
+    let tokens = scan_tokens(sql).0;
+    let byte_offsets: BTreeMap<_, _> = tokens.iter().map(|token| (token.span.start, token.byte_offset)).collect();
     let mut edits = BTreeMap::new();
     for (path, may_be_recursive) in list_table_paths(sql)? {
         let (name, parts) = (TableName::from_path(&path), path.0.iter().filter_map(|part| part.as_ident()));

@@ -21,8 +21,9 @@ mod text;
 
 pub use attached_catalogs::{AttachedNames, MergedCatalogs, check_catalog_name, format_stored_view};
 pub use binder::REPEATED_WORK_TABLE_SUFFIX;
-pub use command::{Attach, 
-    Command, ConflictAction, CopyTo, Definition, Delete, Insert, ObjectKind, format_materialized_view, is_table_macro,
+pub use command::{
+    Attach, Command, ConflictAction, CopyTo, Definition, Delete, Insert, ObjectKind, format_materialized_view,
+    is_table_macro,
 };
 pub use definitions::{Setting, parse_setting};
 pub use file_tables::{FileSource, FooterView, find_time_zone};

@@ -61,7 +61,9 @@ impl StatementContext<'_> {
             ));
         }
         let version = self.get_catalog().load_version(None).await?;
-        if has_shared_object(&version, ObjectKind::MaterializedView, name)? && !self.connection.attached_catalogs.is_empty() {
+        if has_shared_object(&version, ObjectKind::MaterializedView, name)?
+            && !self.connection.attached_catalogs.is_empty()
+        {
             // The refresh sees only the view's catalog, and so would not notice an input in another.
             self.check_stored_query(&self.connection.format_description(name), &version).await?;
         }

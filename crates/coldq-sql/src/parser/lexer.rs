@@ -4,7 +4,6 @@
 //! statement is classified, and when it is parsed.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use datafusion::common::Result;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer, Whitespace};
@@ -17,7 +16,7 @@ use super::dialect::AnalystDialect;
 pub(crate) struct LocatedToken {
     pub token: Token,
     pub byte_offset: usize,
-    span: Span,
+    pub span: Span,
 }
 
 impl LocatedToken {
@@ -40,14 +39,6 @@ pub(crate) fn scan_tokens(sql: &str) -> (Vec<LocatedToken>, Result<()>) {
     let sql = normalize_comment_ends(sql);
     let (tokens, status) = tokenize_prefix(&sql);
     (locate_tokens(&sql, tokens).filter(|located| !is_blank(&located.token)).collect(), status)
-}
-
-/// Returns the byte offset of each token by the start of its span, which identifiers keep in the syntax tree.
-pub(crate) fn find_byte_offsets(sql: &str) -> BTreeMap<Location, usize> {
-    let sql = normalize_comment_ends(sql);
-    let tokens = tokenize_prefix(&sql).0;
-    let locations: Vec<_> = tokens.iter().map(|token| token.span.start).collect();
-    locations.into_iter().zip(locate_tokens(&sql, tokens).map(|located| located.byte_offset)).collect()
 }
 
 /// Returns the tokens for the parser, with each `?` numbered.

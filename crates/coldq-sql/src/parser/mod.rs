@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use dialect::AnalystDialect;
 pub use lexer::number_parameters;
-pub(crate) use lexer::{LocatedToken, find_byte_offsets, scan_tokens};
+pub(crate) use lexer::{LocatedToken, scan_tokens};
 pub(crate) use statement::{DefinitionBody, Statement, parse_statements};
 
 /// The function that holds the keys of a `PIVOT` statement, as the first select item.
