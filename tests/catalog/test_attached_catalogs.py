@@ -34,7 +34,7 @@ QUERIES = [
     "SELECT t.source, t.rowid FROM Mine.T",
     "SELECT mine.t.source AS a, memory.t.source AS b, other.main.t.source AS c FROM mine.t, t, other.t",
     "SELECT own.* FROM mine.own",
-    "CREATE TEMP TABLE t AS SELECT 5 AS n, 'temp' AS source; FROM mine.own UNION ALL FROM mine.t UNION ALL FROM t",
+    "CREATE TEMP TABLE t AS SELECT 5 AS n, 'temp' AS source; FROM mine.t UNION ALL FROM t",
     "CREATE TEMP VIEW w AS FROM mine.t; FROM w",
     "SET VARIABLE x = (SELECT source FROM mine.own); SELECT getvariable('x')",
     "SHOW TABLES",
@@ -133,6 +133,10 @@ def test_optional_clauses_skip_or_replace_an_attachment(defined):
     assert defined.run_sql("ATTACH IF NOT EXISTS 's3://bucket/x' AS mine; FROM mine.t") == ["1,mine t"]
     sql = f"DETACH IF EXISTS x; DETACH mine; ATTACH OR REPLACE '{defined.url}' AS other (READ_ONLY); FROM other.t"
     assert defined.run_sql(sql) == ["1,mine t"]
+
+
+def test_stored_view_ignores_a_temporary_table(defined):
+    assert defined.run_sql("CREATE TEMP TABLE t AS SELECT 5 AS n; FROM mine.own") == ["1,mine t"]
 
 
 def test_view_reads_its_own_catalog_under_any_name(catalogs):

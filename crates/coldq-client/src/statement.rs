@@ -167,7 +167,7 @@ impl Connection {
         let (deadline, connection) = (options.create_deadline(watcher), self.with_new_meter());
         let (sql, mut uploads) = (sql.trim_start_matches('\u{feff}'), Uploads::new(deadline.clone()));
         let planning = async {
-            let snapshot = Arc::new(connection.open_snapshot(sql, options, version, &mut uploads).await?);
+            let snapshot = Arc::new(Box::pin(connection.open_snapshot(sql, options, version, &mut uploads)).await?);
             let input = PlanningInput {
                 sql: sql.to_owned(),
                 options: options.clone(),

@@ -34,9 +34,16 @@ pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
     error.is::<StdoutClosed>()
 }
 
+/// That of the main thread. The shell and `coldq serve` run statements on other threads.
+pub const STATEMENT_STACK_BYTES: usize = 8 << 20;
+
 /// Runs a client command. Two threads keep downloads going while the calling thread decodes and writes rows.
 pub fn run_client_command(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .thread_stack_size(STATEMENT_STACK_BYTES)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(async {
         listen_for_termination()?;
         command.await

@@ -332,7 +332,7 @@ impl Session {
         let mut context = self.create_context(options, watcher, transaction);
         context.has_one_statement = commands.len() == 1;
         let output = match self.run_leading_statements(&mut context, commands, false).await {
-            Ok((statement, command)) => self.run_command(&mut context, statement, command, true).await,
+            Ok((statement, command)) => Box::pin(self.run_command(&mut context, statement, command, true)).await,
             Err(error) => Err(error),
         };
         self.finish_text(&mut context, output.is_ok()).await;
@@ -358,7 +358,7 @@ impl Session {
                 )));
             }
             let outlasts_text = commands.iter().all(|(text, command)| command.get_query(text).is_none());
-            self.run_command(context, statement, command, outlasts_text).await?;
+            Box::pin(self.run_command(context, statement, command, outlasts_text)).await?;
             context.start_statement(Instant::now())?;
         }
         let last_command = commands.pop_back().expect("the text has a statement");

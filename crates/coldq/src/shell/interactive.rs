@@ -34,8 +34,6 @@ const EDITOR_IDLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The editor reads Escape and the next key as one with Alt, however much later that follows.
 const INTERRUPT_KEYS: [KeyEvent; 2] =
     [KeyEvent(KeyCode::Char('C'), Modifiers::CTRL), KeyEvent(KeyCode::Char('C'), Modifiers::CTRL_ALT)];
-/// That of the main thread, which runs the statements of other commands.
-const STATEMENT_STACK_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 struct InputQueue {
@@ -209,8 +207,9 @@ impl Shell {
             outcome
         };
         std::thread::scope(|scope| {
-            let thread =
-                std::thread::Builder::new().stack_size(STATEMENT_STACK_BYTES).spawn_scoped(scope, run_statements)?;
+            let thread = std::thread::Builder::new()
+                .stack_size(crate::terminal::STATEMENT_STACK_BYTES)
+                .spawn_scoped(scope, run_statements)?;
             let next_input = loop {
                 let next_input = drain_full_queue(|| editor.read_ahead(queue));
                 if next_input.is_some()
