@@ -150,4 +150,5 @@ Each note records one design decision: the problem, the options that were tried,
 - [`0c74dba` on 480 cores](480-cores.md)
 - [The second run on 1,000 machines](thousand-machines.md)
 - [Queries over the whole archive](whole-archive.md)
+- [The main number on 480 cores](main-number.md)
 - [A fair Trino](trino-comparison.md)

@@ -88,5 +88,5 @@ machine, and both of its memory errors come from a window's input.
 
 - **The scans still wait for the network.** coldq needs 0.27 of Trino's CPU time, but moves about 2.3 GB/s, or 290 MB/s for each machine, on the three scans that it only ties. Only fewer bytes help there.
 - **The sorted files are the generator's,** which has the layout of `table optimize`. That command itself failed: its shuffle nearly filled the disks, which had 14 GB free each, the index on three of the same machines lost its leaders,
-  and the query stopped at its cost limit of $5 after 160 s. It committed nothing.
+  and the query stopped at its cost limit of $5 after 160 s.
 - **The generator's arrival layout has only 13 bytes a row,** against 11 when sorted, so sorting gains less than on pyarrow's files. Trino's table definitions do not fit those.
