@@ -301,3 +301,10 @@ def test_query_for_pivot_columns_is_not_shown_as_the_statement(small_cloud):
     assert column_query["query_id"] not in process.stderr and statement["query_id"] in process.stderr
     assert column_query["sql"].startswith("-- only finds the PIVOT columns")
     assert statement["sql"].startswith("-- CREATE TABLE wide")
+
+
+def test_error_that_only_quotes_exhausted_resources_causes_no_rerun(small_cloud):
+    sql = "CREATE TABLE t AS SELECT if(i = 5, error('Resources exhausted'), i) AS i FROM range(9) r(i)"
+    process = small_cloud.run_command("query", sql, check=False)
+    assert "Resources exhausted" in process.stderr and UNORDERED_SETTING not in process.stderr
+    assert [entry["status"] for entry in read_history(small_cloud)] == ["failed"]

@@ -48,7 +48,10 @@ pub fn classify_error(error: &DataFusionError) -> TaskError {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
     match causes.find_map(|cause| cause.downcast_ref::<TaskError>()) {
         Some(task_error) => task_error.clone(),
-        None => TaskError::Deterministic(error.find_root().strip_backtrace()),
+        None => match error.find_root() {
+            DataFusionError::ResourcesExhausted(message) => TaskError::ResourcesExhausted(message.clone()),
+            root => TaskError::Deterministic(root.strip_backtrace()),
+        },
     }
 }
 

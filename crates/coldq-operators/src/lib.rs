@@ -32,7 +32,7 @@ use datafusion::error::Result;
 
 pub use crate::hash_join::{NearestHint, bind_filter_operand};
 pub use crate::specialize::{SPECIALIZER, specialize_node};
-pub use crate::spill_files::{SPILL_LIMIT_MESSAGE, SpillDisk};
+pub use crate::spill_files::{SpillDisk, is_spill_limit_error};
 pub use crate::time_encoding::fits_in_i64;
 
 /// The codecs of the scans, of the file writer and of this crate's nodes.

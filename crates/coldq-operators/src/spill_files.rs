@@ -4,7 +4,7 @@
 //! disk, and Lambda allows 1,024 descriptors.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,11 +18,17 @@ use futures::{StreamExt, TryStreamExt};
 use tempfile::{NamedTempFile, TempPath};
 use tokio_util::io::ReaderStream;
 
-/// The text of the I/O error for a write beyond [`SpillDisk::get_max_bytes`].
-pub const SPILL_LIMIT_MESSAGE: &str = "the spilled rows exceed the limit of the temporary disk";
 /// A merge reads all its runs at once, each through a descriptor.
 const MAX_MERGED_RUN_COUNT: usize = 512;
 const READ_BUFFER_BYTES: usize = 128 << 10;
+
+/// Returns true if a write beyond [`SpillDisk::get_max_bytes`] caused `error`.
+pub fn is_spill_limit_error(error: &(dyn std::error::Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |cause| cause.source());
+    causes.any(|cause| {
+        cause.downcast_ref::<std::io::Error>().is_some_and(|cause| cause.kind() == ErrorKind::QuotaExceeded)
+    })
+}
 
 /// Creates the temporary files of a worker, and limits their total size. Clones share the count and the limit.
 ///
@@ -75,7 +81,7 @@ impl DiskReservation {
     fn try_grow(&self, byte_count: u64) -> std::io::Result<()> {
         let add_bytes = |used_bytes| Some(used_bytes + byte_count).filter(|&total| total <= self.disk.get_max_bytes());
         let update = self.disk.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes);
-        update.map_err(|_| std::io::Error::other(SPILL_LIMIT_MESSAGE))?;
+        update.map_err(|_| std::io::Error::from(ErrorKind::QuotaExceeded))?;
         self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
         Ok(())
     }
@@ -147,7 +153,7 @@ mod tests {
         first.open_writer()?.write_all(b"123456")?;
 
         let error = second.open_writer()?.write_all(b"abcde").expect_err("11 bytes exceed the limit");
-        assert_eq!((error.to_string().as_str(), disk.get_used_bytes()), (SPILL_LIMIT_MESSAGE, 6));
+        assert_eq!((is_spill_limit_error(&error), disk.get_used_bytes()), (true, 6));
 
         drop(first);
         second.open_writer()?.write_all(b"abcde")?;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{QueryId, QueryStatistics};
+use crate::{QueryId, QueryStatistics, TaskError};
 
 /// The version of the stored records and of a worker's response.
 pub const FORMAT_VERSION: u32 = 1;
@@ -149,15 +149,27 @@ pub enum FailureKind {
 pub struct QueryFailure {
     pub kind: FailureKind,
     pub message: String,
+    /// `None` in the outcomes of earlier releases. It is no [`FailureKind`], so that those can read this release's.
+    #[serde(default)]
+    is_resource_exhaustion: Option<bool>,
 }
 
 impl QueryFailure {
     pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), is_resource_exhaustion: Some(false) }
     }
 
+    /// True if a task failed with [`TaskError::ResourcesExhausted`].
     pub fn is_resource_exhaustion(&self) -> bool {
-        self.kind == FailureKind::Error && self.message.contains("Resources exhausted")
+        self.is_resource_exhaustion
+            .unwrap_or_else(|| self.kind == FailureKind::Error && self.message.contains("Resources exhausted"))
+    }
+}
+
+impl From<TaskError> for QueryFailure {
+    fn from(error: TaskError) -> Self {
+        let is_resource_exhaustion = Some(matches!(error, TaskError::ResourcesExhausted(_)));
+        Self { kind: FailureKind::Error, message: error.to_string(), is_resource_exhaustion }
     }
 }
 
@@ -211,6 +223,16 @@ mod tests {
     fn unknown_format_version_is_refused() {
         let error = decode_record::<Outcome>(br#"{"format_version":2,"content":{}}"#).unwrap_err();
         assert_eq!(error.to_string(), "format_version=2 is not supported, expected 1");
+    }
+
+    #[test]
+    fn resource_exhaustion_is_read_from_the_message_only_in_an_earlier_outcome() {
+        let is_exhaustion = |json: &str| serde_json::from_str::<QueryFailure>(json).unwrap().is_resource_exhaustion();
+        let encode_error = |error: TaskError| serde_json::to_string(&QueryFailure::from(error)).unwrap();
+        assert!(is_exhaustion(&encode_error(TaskError::ResourcesExhausted("memory".into()))));
+        assert!(!is_exhaustion(&encode_error(TaskError::Deterministic("Resources exhausted: a user's text".into()))));
+        assert!(is_exhaustion(r#"{"kind":"error","message":"Resources exhausted: memory"}"#));
+        assert!(!is_exhaustion(r#"{"kind":"error","message":"integer overflow"}"#));
     }
 
     #[test]

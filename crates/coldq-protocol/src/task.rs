@@ -35,13 +35,9 @@ pub enum TaskError {
     /// Every attempt would fail in the same way, so the query fails.
     #[error("{0}")]
     Deterministic(String),
-}
-
-impl TaskError {
-    /// True if an operator was refused memory or temporary disk, which all attempts of a worker share.
-    pub fn is_resource_exhaustion(&self) -> bool {
-        matches!(self, Self::Deterministic(message) if message.starts_with("Resources exhausted"))
-    }
+    /// An operator was refused memory or temporary disk, which all attempts of a worker share.
+    #[error("Resources exhausted: {0}")]
+    ResourcesExhausted(String),
 }
 
 /// The progress of one kind of work, in a unit of its own.

@@ -173,7 +173,7 @@ impl TaskExecutor for ToyExecutor {
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError> {
         tokio::select! {
             biased;
-            _ = self.halted.wait() => Err(TaskError::Deterministic("Resources exhausted: simulated halt".into())),
+            _ = self.halted.wait() => Err(TaskError::ResourcesExhausted("simulated halt".into())),
             result = self.run_program(request, io) => result,
         }
     }

@@ -9,7 +9,7 @@ use coldq_fragment::{
     OutputPlan, PieceCursor, Program, ScanCounters, Specializer, TaskEnvironment, WorkCounter, classify_error,
     wrap_task_error,
 };
-use coldq_operators::{NODE_CODECS, SPECIALIZER, SPILL_LIMIT_MESSAGE, SpillDisk};
+use coldq_operators::{NODE_CODECS, SPECIALIZER, SpillDisk, is_spill_limit_error};
 use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest, WorkCount};
 use datafusion::common::config::SpillCompression;
 use datafusion::error::{DataFusionError, Result};
@@ -51,16 +51,14 @@ impl PlanExecutor {
     }
 
     fn describe_error(&self, error: &DataFusionError) -> TaskError {
-        match classify_error(error) {
-            TaskError::Deterministic(message) if message.contains(SPILL_LIMIT_MESSAGE) => {
-                let megabytes = self.disk.get_max_bytes() / 1_000_000;
-                TaskError::Deterministic(format!(
-                    "Resources exhausted: a task needs more than the {megabytes} MB of temporary disk that a worker has \
-                     for rows beyond its memory; more workers help unless those rows have one key"
-                ))
-            }
-            other => other,
+        if !is_spill_limit_error(error) {
+            return classify_error(error);
         }
+        let megabytes = self.disk.get_max_bytes() / 1_000_000;
+        TaskError::ResourcesExhausted(format!(
+            "a task needs more than the {megabytes} MB of temporary disk that a worker has for rows beyond its memory; \
+             more workers help unless those rows have one key"
+        ))
     }
 
     pub fn with_specializer(self, specializer: Specializer) -> Self {

@@ -92,9 +92,9 @@ impl TaskExecutor for ComputeThread {
         tokio::select! {
             biased;
             result = attempt => result.map_err(|error| TaskError::Deterministic(format!("internal error: {error}")))?,
-            () = self.monitor.halted.cancelled() => Err(TaskError::Deterministic(format!(
-                "Resources exhausted: a task needs more than the {} MB of memory that a worker has, for values that \
-                 cannot spill: the rows of a window frame, the list of one group, or long values in one batch",
+            () = self.monitor.halted.cancelled() => Err(TaskError::ResourcesExhausted(format!(
+                "a task needs more than the {} MB of memory that a worker has, for values that cannot spill: the rows \
+                 of a window frame, the list of one group, or long values in one batch",
                 self.monitor.memory_megabytes
             ))),
         }

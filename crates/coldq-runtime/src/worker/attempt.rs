@@ -24,7 +24,7 @@ use super::input::{AttemptInputs, InputReports};
 use super::local_completion::LocalOutputs;
 use super::output::AttemptOutputs;
 use crate::commit_object::{SliceRecord, summarize_output};
-use crate::error::{classify_cloud_error, convert_to_failure};
+use crate::error::classify_cloud_error;
 use crate::plan::{BlobPosition, Plan, TaskId, decode_index_entry, decompress_blob};
 use crate::report::Report;
 
@@ -144,7 +144,7 @@ impl Worker {
             () = self.wait_for_other_commit(task, may_be_committed) => {
             }
             error = self.attempt_until_committed(task, mode) => if let Err(error) = error {
-                match self.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {}
+                match self.terminate_worker(WorkerEnd::Failed(error.into())).await {}
             },
         }
     }

@@ -53,7 +53,7 @@ impl Worker {
             biased;
             () = sharing.cancelled() => {}
             result = self.compute_whole_task(task, kind) => match result {
-                Err(error) if error.is_resource_exhaustion() && has_shared_memory() => {
+                Err(error @ TaskError::ResourcesExhausted(_)) if has_shared_memory() => {
                     if self.executor.is_halted() {
                         if self.generation > MAX_REPLACED_GENERATION {
                             return Err(error);

@@ -47,7 +47,6 @@ use self::attempt::TaskMode;
 use self::context::{Worker, WorkerEnd};
 use self::scope::Scope;
 pub use self::stopwatch::Stopwatch;
-use crate::error::convert_to_failure;
 use crate::heartbeat::WorkerState;
 use crate::plan::{Invocation, Phase, Reply, Role, TaskId};
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
@@ -246,7 +245,7 @@ fn follow_phases<'a>(worker: &'a Worker, sender: UnboundedSender<&'a Phase>) -> 
     let phases =
         stream::unfold(first_phase, async |previous_phase| match worker.wait_for_next_phase(previous_phase).await {
             Ok(phase) => phase.zip(phase),
-            Err(error) => match worker.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {},
+            Err(error) => match worker.terminate_worker(WorkerEnd::Failed(error.into())).await {},
         });
     let supervisors = phases.map(move |phase| {
         sender.unbounded_send(phase).ok();

@@ -26,7 +26,6 @@ use super::attempt::{Attempt, AttemptOutput, PieceOutput};
 use super::context::{Worker, WorkerEnd};
 use super::forecast::PredictedEnd;
 use super::split_policy::SplitPlan;
-use crate::error::convert_to_failure;
 use crate::plan::{Reply, Role, TaskId, decode_blob, encode_blob};
 
 /// After this multiple of the time that three quarters of the pieces took, a second helper and the worker compute a missing one.
@@ -232,7 +231,7 @@ impl Worker {
             result = self.compute_divisible_piece(task, piece, AttemptKind::Piece) => match result {
                 Ok(output) => WorkerEnd::PieceComputed(encode_blob(&(output, self.estimate_helper_usage()))),
                 Err(TaskError::Transient(_)) => WorkerEnd::WorkDone,
-                Err(error) => WorkerEnd::Failed(convert_to_failure(error)),
+                Err(error) => WorkerEnd::Failed(error.into()),
             },
         }
     }

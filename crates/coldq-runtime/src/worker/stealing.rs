@@ -27,7 +27,7 @@ use super::steal_schedule::{
     CHECK_INTERVAL, HEARTBEAT_CHECK_DELAY, ReaderRank, STEAL_OVERHEAD, StealSchedule, StealState,
 };
 use super::stopwatch::Stopwatch;
-use crate::error::{classify_cloud_error, convert_to_failure};
+use crate::error::classify_cloud_error;
 use crate::failure_detector::{
     Observation, Tolerance, Verdict, classify_worker, compute_congestion_margin, compute_overload_margin,
 };
@@ -205,7 +205,7 @@ impl Worker {
 
     pub async fn terminate_on_error(&self, result: Result<(), TaskError>) {
         if let Err(error) = result {
-            match self.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {}
+            match self.terminate_worker(WorkerEnd::Failed(error.into())).await {}
         }
     }
 }

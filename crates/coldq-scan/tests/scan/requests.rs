@@ -82,7 +82,7 @@ async fn an_overwritten_or_deleted_file_is_a_deterministic_error() -> Result<()>
         let error = run_query(&session, "SELECT id FROM t").await.unwrap_err();
         match classify_error(error.downcast_ref::<DataFusionError>().unwrap()) {
             TaskError::Deterministic(message) => message,
-            TaskError::Transient(message) => panic!("the error is transient: {message}"),
+            other => panic!("the error is not deterministic: {other:?}"),
         }
     };
     fixture.put_file("t/000000.parquet", encode_id_file(1..11, 10)).await;
