@@ -1,13 +1,11 @@
 //! Writes rows as Parquet, with the encodings, page sizes, statistics and page index of the `parquet` crate's writer.
 //!
-//! Only the pages are encoded here, and the crate writes all headers and the footer. A row holds small codes instead
-//! of strings, so a dictionary is an array and a page's bounds are integer comparisons, where the crate's column
-//! writers hash and compare every value. See `journal/tick-generator.md`.
+//! A row holds small codes instead of strings, so a dictionary is an array and a page's bounds are integer comparisons,
+//! where the crate's column writers hash and compare every value. See `journal/tick-generator.md`.
 
-mod column_chunk;
+mod column_encoder;
 #[cfg(test)]
 mod tests;
-mod value_encoding;
 
 use std::sync::Arc;
 
@@ -18,7 +16,7 @@ use parquet::file::metadata::SortingColumn;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 
-use self::column_chunk::{ColumnChunk, PageEncoder};
+use self::column_encoder::{ColumnEncoder, PageBuffers};
 
 /// The code of a NULL in a dictionary column.
 pub const NULL_CODE: u32 = u32::MAX;
@@ -69,8 +67,8 @@ fn create_reader<Row, Value>(get_value: impl Fn(&Row) -> Value + 'static) -> Rea
 pub struct RowWriter<'a, Row> {
     columns: &'a [Column<'a, Row>],
     file_writer: SerializedFileWriter<Vec<u8>>,
-    encoder: PageEncoder,
-    chunks: Vec<ColumnChunk<'a, Row>>,
+    buffers: PageBuffers,
+    chunks: Vec<ColumnEncoder<'a, Row>>,
     max_row_group_row_count: usize,
     row_group_row_count: usize,
 }
@@ -93,8 +91,8 @@ impl<'a, Row> RowWriter<'a, Row> {
         Ok(Self {
             columns,
             file_writer: SerializedFileWriter::new(output, parquet_schema, Arc::new(properties.build()))?,
-            encoder: PageEncoder::new()?,
-            chunks: columns.iter().map(ColumnChunk::new).collect(),
+            buffers: PageBuffers::new()?,
+            chunks: columns.iter().map(ColumnEncoder::new).collect(),
             max_row_group_row_count,
             row_group_row_count: 0,
         })
@@ -127,7 +125,7 @@ impl<'a, Row> RowWriter<'a, Row> {
     }
 
     fn write_page(&mut self, rows: &[Row]) -> Result<()> {
-        self.chunks.iter_mut().try_for_each(|chunk| chunk.append_page(rows, &mut self.encoder))?;
+        self.chunks.iter_mut().try_for_each(|chunk| chunk.append_page(rows, &mut self.buffers))?;
         self.row_group_row_count += rows.len();
         if self.row_group_row_count == self.max_row_group_row_count {
             self.write_row_group()?;
@@ -137,10 +135,10 @@ impl<'a, Row> RowWriter<'a, Row> {
 
     fn write_row_group(&mut self) -> Result<()> {
         let descriptors = self.file_writer.schema_descr().columns().to_vec();
-        let chunks = std::mem::replace(&mut self.chunks, self.columns.iter().map(ColumnChunk::new).collect());
+        let chunks = std::mem::replace(&mut self.chunks, self.columns.iter().map(ColumnEncoder::new).collect());
         let mut row_group_writer = self.file_writer.next_row_group()?;
         for (chunk, descriptor) in chunks.into_iter().zip(descriptors) {
-            let (bytes, metadata) = chunk.close_chunk(descriptor, &mut self.encoder)?;
+            let (bytes, metadata) = chunk.finish_chunk(descriptor, &mut self.buffers)?;
             row_group_writer.append_column(&bytes, metadata)?;
         }
         self.row_group_row_count = 0;

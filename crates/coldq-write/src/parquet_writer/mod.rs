@@ -6,7 +6,6 @@
 //! Invariant: the values, the statistics and the page bounds are those that the library's writer would give.
 
 mod chunk_encoder;
-mod encodings;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -16,14 +15,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
+use coldq_pages::PageEncoder;
 use itertools::{Itertools, izip};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves};
-use parquet::basic::{Type as PhysicalType, ZstdLevel};
+use parquet::basic::Type as PhysicalType;
 use parquet::errors::Result;
 use parquet::file::properties::DEFAULT_MAX_ROW_GROUP_ROW_COUNT;
 use parquet::file::writer::SerializedFileWriter;
-use zstd::bulk::Compressor;
 
 use self::chunk_encoder::{ChunkEncoder, EncodeChunk};
 use self::values::ShortString;
@@ -38,7 +37,7 @@ pub(crate) struct ParquetWriter {
     schema: SchemaRef,
     file: SerializedFileWriter<Vec<u8>>,
     library_factory: ArrowRowGroupWriterFactory,
-    compressor: Compressor<'static>,
+    page_encoder: PageEncoder,
     /// For each column, whether it was ever given as `Utf8`.
     has_long_strings: Vec<bool>,
     /// Those of the open row group, if `row_count` is not 0.
@@ -57,9 +56,9 @@ impl ParquetWriter {
     pub fn new(schema: SchemaRef, options: ArrowWriterOptions) -> Result<Self> {
         let writer = ArrowWriter::try_new_with_options(Vec::new(), Arc::clone(&schema), options)?;
         let (file, library_factory) = writer.into_serialized_writer()?;
-        let compressor = Compressor::new(ZstdLevel::default().compression_level())?;
+        let page_encoder = PageEncoder::new()?;
         let has_long_strings = vec![false; schema.fields().len()];
-        Ok(Self { schema, file, library_factory, compressor, has_long_strings, columns: Vec::new(), row_count: 0 })
+        Ok(Self { schema, file, library_factory, page_encoder, has_long_strings, columns: Vec::new(), row_count: 0 })
     }
 
     fn create_column_writers(&self) -> Result<Vec<ColumnWriter>> {
@@ -106,7 +105,7 @@ impl ParquetWriter {
             for (column, field, array) in izip!(&mut self.columns, self.schema.fields(), arrays) {
                 let array = array.slice(offset, row_count);
                 match column {
-                    ColumnWriter::Flat(encoder) => encoder.write_values(&array, &mut self.compressor)?,
+                    ColumnWriter::Flat(encoder) => encoder.write_values(&array, &mut self.page_encoder)?,
                     ColumnWriter::Library(writers) => {
                         let mut leaves = writers.iter_mut().zip_eq(compute_leaves(field, &array)?);
                         leaves.try_for_each(|(writer, leaf)| writer.write(&leaf))?;
@@ -138,7 +137,7 @@ impl ParquetWriter {
         for column in std::mem::take(&mut self.columns) {
             match column {
                 ColumnWriter::Flat(encoder) => {
-                    let (bytes, description) = encoder.finish_chunk(&mut self.compressor)?;
+                    let (bytes, description) = encoder.finish_chunk(&mut self.page_encoder)?;
                     row_group.append_column(&bytes, description)?;
                 }
                 ColumnWriter::Library(writers) => {

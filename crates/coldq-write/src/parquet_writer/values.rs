@@ -4,12 +4,9 @@ use std::hash::Hash;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type};
-use parquet::data_type::ByteArray;
-use parquet::file::statistics::{Statistics, ValueStatistics};
+use coldq_pages::PageEncoder;
 
-use super::encodings::encode_deltas;
-
-type EncodeValues<T> = fn(&[T], &mut Vec<u8>);
+type EncodeValues<T> = fn(&mut PageEncoder, &[T]);
 
 pub(super) trait PhysicalValue: Copy + Ord + Hash + Send + 'static {
     /// The bytes of the length that precedes a value in the `PLAIN` encoding.
@@ -20,7 +17,6 @@ pub(super) trait PhysicalValue: Copy + Ord + Hash + Send + 'static {
     /// Appends a value for each row of `array`. That of a NULL is arbitrary.
     fn append_values(array: &dyn Array, values: &mut Vec<Self>);
     fn encode_plain(self, output: &mut Vec<u8>);
-    fn describe_chunk(bounds: Option<(Self, Self)>, null_count: u64) -> Statistics;
 }
 
 fn append_integers<T: ArrowNativeType>(array: &dyn Array, values: &mut Vec<T>, narrow_decimal: impl Fn(i128) -> T) {
@@ -32,11 +28,6 @@ fn append_integers<T: ArrowNativeType>(array: &dyn Array, values: &mut Vec<T>, n
     }
 }
 
-fn create_statistics<T>(bounds: Option<(T, T)>, null_count: u64, is_signed: bool) -> ValueStatistics<T> {
-    let (minimum, maximum) = bounds.unzip();
-    ValueStatistics::new(minimum, maximum, None, Some(null_count), false).with_backwards_compatible_min_max(is_signed)
-}
-
 impl PhysicalValue for i32 {
     fn append_values(array: &dyn Array, values: &mut Vec<Self>) {
         append_integers(array, values, |decimal| decimal as Self);
@@ -45,14 +36,10 @@ impl PhysicalValue for i32 {
     fn encode_plain(self, output: &mut Vec<u8>) {
         output.extend(self.to_le_bytes());
     }
-
-    fn describe_chunk(bounds: Option<(Self, Self)>, null_count: u64) -> Statistics {
-        Statistics::Int32(create_statistics(bounds, null_count, true))
-    }
 }
 
 impl PhysicalValue for i64 {
-    const ENCODE_DELTAS: Option<EncodeValues<Self>> = Some(encode_deltas);
+    const ENCODE_DELTAS: Option<EncodeValues<Self>> = Some(PageEncoder::append_deltas);
 
     fn append_values(array: &dyn Array, values: &mut Vec<Self>) {
         append_integers(array, values, |decimal| decimal as Self);
@@ -60,10 +47,6 @@ impl PhysicalValue for i64 {
 
     fn encode_plain(self, output: &mut Vec<u8>) {
         output.extend(self.to_le_bytes());
-    }
-
-    fn describe_chunk(bounds: Option<(Self, Self)>, null_count: u64) -> Statistics {
-        Statistics::Int64(create_statistics(bounds, null_count, true))
     }
 }
 
@@ -74,10 +57,6 @@ pub(super) struct ShortString(u128);
 impl ShortString {
     fn get_length(self) -> usize {
         self.0 as u32 as usize
-    }
-
-    fn to_byte_array(self) -> ByteArray {
-        self.0.to_be_bytes()[..self.get_length()].to_vec().into()
     }
 }
 
@@ -92,10 +71,5 @@ impl PhysicalValue for ShortString {
     fn encode_plain(self, output: &mut Vec<u8>) {
         output.extend((self.0 as u32).to_le_bytes());
         output.extend_from_slice(&self.0.to_be_bytes()[..self.get_length()]);
-    }
-
-    fn describe_chunk(bounds: Option<(Self, Self)>, null_count: u64) -> Statistics {
-        let bounds = bounds.map(|(minimum, maximum)| (minimum.to_byte_array(), maximum.to_byte_array()));
-        Statistics::ByteArray(create_statistics(bounds, null_count, false))
     }
 }

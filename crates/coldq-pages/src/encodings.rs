@@ -9,26 +9,27 @@ const GROUP_SIZE: usize = 8;
 /// The longest bit-packed run whose header is one byte.
 const MAX_PACKED_RUN_SIZE: usize = 63 * GROUP_SIZE;
 /// A value and the up to 7 bits before it in its first byte must fit in one 64-bit store.
-const MAX_BIT_WIDTH: u32 = 56;
+const MAX_WORD_BIT_WIDTH: u32 = 56;
 
-/// `values` must not be empty, and consecutive values must differ by less than 2^55.
-pub fn encode_deltas(values: &[i64], output: &mut Vec<u8>) {
+pub(crate) fn encode_deltas(values: &[i64], output: &mut Vec<u8>) {
     for number in [DELTA_BLOCK_SIZE, MINIBLOCK_COUNT, values.len()] {
         append_varint(number as u64, output);
     }
-    append_signed_varint(values[0], output);
-    for (previous_values, values) in values.chunks(DELTA_BLOCK_SIZE).zip(values[1..].chunks(DELTA_BLOCK_SIZE)) {
+    append_signed_varint(values.first().copied().unwrap_or(0), output);
+    for (previous_values, values) in
+        values.chunks(DELTA_BLOCK_SIZE).zip(values.get(1..).unwrap_or_default().chunks(DELTA_BLOCK_SIZE))
+    {
         let mut deltas = [0; DELTA_BLOCK_SIZE];
         for (delta, (value, previous_value)) in deltas.iter_mut().zip(values.iter().zip(previous_values)) {
-            *delta = value - previous_value;
+            *delta = value.wrapping_sub(*previous_value);
         }
-        let (min_delta, _) = find_bounds(&deltas[..values.len()]);
+        let min_delta = deltas[..values.len()].iter().copied().fold(i64::MAX, i64::min);
         deltas[values.len()..].fill(min_delta);
         append_signed_varint(min_delta, output);
         let widths_offset = output.len();
         output.extend([0; MINIBLOCK_COUNT]);
         for (miniblock_index, miniblock) in deltas.as_chunks::<MINIBLOCK_SIZE>().0.iter().enumerate() {
-            let offsets = miniblock.map(|delta| (delta - min_delta) as u64);
+            let offsets = miniblock.map(|delta| delta.wrapping_sub(min_delta) as u64);
             let bit_width = compute_bit_width(offsets.iter().fold(0, |bits, offset| bits | offset));
             output[widths_offset + miniblock_index] = bit_width as u8;
             pack_bits(&offsets, bit_width, output);
@@ -37,7 +38,7 @@ pub fn encode_deltas(values: &[i64], output: &mut Vec<u8>) {
 }
 
 /// Writes runs of at least `GROUP_SIZE` equal values with their length, and packs the rest.
-pub fn encode_runs(mut values: &[u32], bit_width: u32, output: &mut Vec<u8>) {
+pub(crate) fn encode_runs(mut values: &[u32], bit_width: u32, output: &mut Vec<u8>) {
     let is_constant = |group: &[u32; GROUP_SIZE]| *group == [group[0]; GROUP_SIZE];
     while let Some(&first_value) = values.first() {
         let (groups, _) = values.as_chunks::<GROUP_SIZE>();
@@ -56,33 +57,34 @@ pub fn encode_runs(mut values: &[u32], bit_width: u32, output: &mut Vec<u8>) {
     }
 }
 
-pub fn encode_run(value: u32, run_size: usize, bit_width: u32, output: &mut Vec<u8>) {
+pub(crate) fn encode_run(value: u32, run_size: usize, bit_width: u32, output: &mut Vec<u8>) {
     append_varint((run_size as u64) << 1, output);
     output.extend(value.to_le_bytes().into_iter().take(bit_width.div_ceil(8) as usize));
 }
 
-pub fn compute_bit_width(max_value: u64) -> u32 {
+pub(crate) fn compute_bit_width(max_value: u64) -> u32 {
     u64::BITS - max_value.leading_zeros()
 }
 
-/// Returns the minimum and the maximum of `values`, which must not be empty.
-pub fn find_bounds<T: Ord + Copy>(values: &[T]) -> (T, T) {
-    values.iter().fold((values[0], values[0]), |(min, max), &value| (min.min(value), max.max(value)))
+/// Returns the minimum and the maximum.
+pub fn find_bounds<T: Ord + Copy>(values: &[T]) -> Option<(T, T)> {
+    let first = *values.first()?;
+    Some(values.iter().fold((first, first), |(minimum, maximum), &value| (minimum.min(value), maximum.max(value))))
 }
 
 /// The length of `values` must be a multiple of `GROUP_SIZE`, so that they end at a byte boundary.
 fn pack_bits<T: Into<u64> + Copy>(values: &[T], bit_width: u32, output: &mut Vec<u8>) {
-    assert!(bit_width <= MAX_BIT_WIDTH, "bit_width={bit_width}, expected at most {MAX_BIT_WIDTH}");
     let start = output.len();
     let end = start + values.len() / GROUP_SIZE * bit_width as usize;
-    output.resize(end + size_of::<u64>(), 0);
+    output.resize(end + size_of::<u128>(), 0);
     let (groups, _) = values.as_chunks::<GROUP_SIZE>();
     match bit_width {
         0 => {}
         1..=7 => pack_words::<T, 8>(groups, bit_width, &mut output[start..]),
         8..=14 => pack_words::<T, 4>(groups, bit_width, &mut output[start..]),
         15..=28 => pack_words::<T, 2>(groups, bit_width, &mut output[start..]),
-        _ => pack_words::<T, 1>(groups, bit_width, &mut output[start..]),
+        29..=MAX_WORD_BIT_WIDTH => pack_words::<T, 1>(groups, bit_width, &mut output[start..]),
+        _ => pack_wide_values(values, bit_width, &mut output[start..]),
     }
     output.truncate(end);
 }
@@ -102,6 +104,16 @@ fn pack_words<T: Into<u64> + Copy, const VALUES_PER_WORD: usize>(
         offset += pending_bit_count as usize / 8;
         pending_bits >>= pending_bit_count & !7;
         pending_bit_count %= 8;
+    }
+}
+
+#[cold]
+fn pack_wide_values<T: Into<u64> + Copy>(values: &[T], bit_width: u32, output: &mut [u8]) {
+    for (index, &value) in values.iter().enumerate() {
+        let bit_offset = index * bit_width as usize;
+        let bytes = &mut output[bit_offset / 8..][..size_of::<u128>()];
+        let bits = u128::from(bytes[0]) | u128::from(value.into()) << (bit_offset % 8);
+        bytes.copy_from_slice(&bits.to_le_bytes());
     }
 }
 
