@@ -1,4 +1,4 @@
-"""`coldq serve`, through the ADBC driver for Flight SQL."""
+"""`coldq serve`, through the ADBC driver for Flight SQL, and through the calls that the JDBC driver makes."""
 
 import signal
 import uuid
@@ -6,8 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from decimal import Decimal
 
+import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import dbapi
+from pyarrow import flight
 
 from harness.process import get_binary_path, wait_until
 
@@ -22,6 +24,36 @@ class Server:
         options = options or {"username": "anyone", "password": self.token}
         connection = self.stack.enter_context(dbapi.connect(self.url, db_kwargs=options, autocommit=True))
         return self.stack.enter_context(connection.cursor())
+
+
+def encode_field(number, value):
+    """Returns a Protocol Buffers field of text or of a message, which has less than 16 KiB."""
+    body = value.encode() if isinstance(value, str) else value
+    length = [len(body)] if len(body) < 128 else [len(body) % 128 + 128, len(body) // 128]
+    return bytes([number << 3 | 2, *length]) + body
+
+
+class FlightConnection:
+    """Makes single calls. pyarrow has Flight without its SQL messages."""
+
+    def __init__(self, server):
+        self.client = server.stack.enter_context(flight.connect(server.url))
+        self.options = flight.FlightCallOptions(headers=[self.client.authenticate_basic_token("anyone", server.token)])
+
+    def get_flight_info(self, command_name, body=b""):
+        command = encode_field(1, f"type.googleapis.com/arrow.flight.protocol.sql.{command_name}") + encode_field(
+            2, body
+        )
+        return self.client.get_flight_info(flight.FlightDescriptor.for_command(command), self.options)
+
+    def start_query(self, sql):
+        return self.get_flight_info("CommandStatementQuery", encode_field(1, sql))
+
+    def open_stream(self, flight_info):
+        return self.client.do_get(flight_info.endpoints[0].ticket, self.options)
+
+    def run_action(self, name, body=b""):
+        return [result.body.to_pybytes() for result in self.client.do_action((name, body), self.options)]
 
 
 @pytest.fixture
@@ -68,7 +100,7 @@ def test_error_names_its_cause(cursor):
     with pytest.raises(dbapi.ProgrammingError, match="missing_table"):
         cursor.execute("FROM missing_table")
     with pytest.raises(dbapi.Error, match="bad row"):
-        cursor.execute("SELECT CASE WHEN n = 5 THEN error('bad row') END FROM numbers")
+        cursor.execute("SELECT CASE WHEN n = 5 THEN error('bad row') END FROM numbers").fetchall()
 
 
 def test_writes_commit_once_and_appear_in_the_metadata(start_server, tmp_path):
@@ -94,9 +126,8 @@ def test_cancellation_and_shutdown_stop_the_query(start_server, connection, endl
 
     server = start_server(COLDQ_USER=tmp_path.name)
     cursor = server.open_cursor()
-    cursor.adbc_statement.set_sql_query(endless_sql)
     with ThreadPoolExecutor() as executor:
-        execution = executor.submit(cursor.adbc_statement.execute_query)
+        execution = executor.submit(lambda: cursor.execute(endless_sql).fetchall())
         wait_until(list_statuses, "the query has started")
         server.process.send_signal(signal.SIGTERM) if stops_server else cursor.adbc_cancel()
         assert isinstance(execution.exception(), dbapi.Error)
@@ -119,3 +150,51 @@ def test_parameter_may_list_the_urls_of_files(cursor, tables):
     for value, message in [([], "lists no URL"), ([urls[0], None], "is not a string"), (7, "is not a string")]:
         with pytest.raises(dbapi.Error, match=message):
             cursor.execute("FROM read_parquet(?)", [value])
+
+
+def test_cancelling_the_stream_stops_the_query(start_server, connection, endless_sql, tmp_path):
+    def list_statuses():
+        return connection.read_history(user=tmp_path.name)["status"].to_pylist()
+
+    # JDBC's `cancel` and query timeout interrupt no other call.
+    client = FlightConnection(start_server(COLDQ_USER=tmp_path.name))
+    stream = client.open_stream(client.start_query(endless_sql))
+    assert len(stream.schema) > 0
+    wait_until(lambda: list_statuses() == ["running"], "the query has started")
+    stream.cancel()
+    wait_until(lambda: list_statuses() == ["cancelled"], "the query is cancelled")
+
+
+def test_ticket_is_read_twice_from_one_query(start_server, connection, tmp_path):
+    client = FlightConnection(start_server(COLDQ_USER=tmp_path.name))
+    flight_info = client.start_query("SELECT 1.25::DECIMAL(12, 4) AS price, random() AS draw FROM samples")
+    first_rows, second_rows = (client.open_stream(flight_info).read_all() for _ in range(2))
+    assert first_rows == second_rows and first_rows.schema.equals(flight_info.schema, check_metadata=True)
+    assert connection.read_history(user=tmp_path.name).num_rows == 1
+    expected_metadata = {b"ARROW:FLIGHT:SQL:PRECISION": b"12", b"ARROW:FLIGHT:SQL:SCALE": b"4"}
+    assert flight_info.schema.field("price").metadata == expected_metadata
+
+
+def test_text_parameters_convert_like_literals(cursor):
+    # JDBC binds only the declared type.
+    assert cursor.adbc_prepare("SELECT ?, ?").types == [pa.string()] * 2
+    sql = "SELECT id FROM samples WHERE price <= ? AND id > ? AND DATE '2026-01-05' >= ? ORDER BY id LIMIT ?"
+    assert cursor.execute(sql, ["0.0", "1", "2026-01-05", "1"]).fetchall() == [(2,)]
+
+
+def test_metadata_and_session_calls_of_jdbc_are_answered(start_server):
+    def set_catalog(name):
+        option = encode_field(1, "catalog") + encode_field(2, encode_field(1, name))
+        return client.run_action("SetSessionOptions", encode_field(1, option))
+
+    client = FlightConnection(start_server())
+    for name in ("PrimaryKeys", "ImportedKeys", "ExportedKeys", "CrossReference"):
+        assert client.open_stream(client.get_flight_info(f"CommandGet{name}")).read_all().num_rows == 0
+    rows = client.open_stream(client.get_flight_info("CommandGetSqlInfo")).read_all().to_pylist()
+    values = {row["info_name"]: row["value"] for row in rows}
+    search_string_escape, supported_group_by, outer_join_support = 513, 522, 528
+    assert [values[name] for name in (search_string_escape, supported_group_by, outer_join_support)] == ["\\", 3, 6]
+    assert set_catalog("memory") == [b""]
+    with pytest.raises(pa.ArrowInvalid, match="the only session option"):
+        set_catalog("other")
+    assert client.run_action("CloseSession") == [b"\x08\x01"]

@@ -31,6 +31,8 @@ pub struct QueryWatcher {
     pub interrupt: CancellationToken,
     /// Called once each statement of a text that is not a query has taken effect.
     pub on_change: Option<Callback<Change>>,
+    /// Called with the columns of the rows that a text will return, before their query is launched.
+    pub on_plan: Option<Callback<SchemaRef>>,
     /// Called once the query's ID may be shown.
     pub on_launch: Option<Callback<QueryId>>,
     pub on_progress: Option<Callback<QueryProgress>>,

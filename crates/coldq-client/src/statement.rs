@@ -405,7 +405,9 @@ impl PreparedStatement {
 
     pub async fn run_statement(self, watcher: &QueryWatcher) -> Result<StatementOutput> {
         if self.kind == StatementKind::Query {
-            return Ok(StatementOutput::Rows(self.run_query(watcher).await?));
+            let statement = self.resolve_pivots(watcher).await?;
+            watcher.on_plan.iter().for_each(|on_plan| on_plan(&statement.plan.row_schema));
+            return Ok(StatementOutput::Rows(statement.run_query(watcher).await?));
         }
         let (stages, estimate) = (self.plan.describe_stages()?, self.describe_estimate());
         let mut version = self.request.dataset_version.unwrap_or_default().to_string();

@@ -4,7 +4,9 @@
 
 mod authorization;
 mod metadata;
+mod rows;
 mod service;
+mod session_options;
 mod statements;
 
 use std::net::{Ipv4Addr, SocketAddr};

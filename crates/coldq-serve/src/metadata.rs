@@ -8,7 +8,8 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{
     CommandGetCatalogs, CommandGetDbSchemas, CommandGetSqlInfo, CommandGetTableTypes, CommandGetTables, SqlInfo,
-    SqlSupportedTransaction,
+    SqlOuterJoinsSupportLevel, SqlSupportedGroupBy, SqlSupportedResultSetType, SqlSupportedSubqueries,
+    SqlSupportedTransaction, SqlSupportedUnions,
 };
 use coldq_client::quote_name;
 use futures::{StreamExt, stream};
@@ -16,7 +17,7 @@ use futures::{StreamExt, stream};
 use crate::statements::StatementRunner;
 
 /// The names that `information_schema` shows, and that may qualify a table.
-const SHARED_CATALOG: &str = "memory";
+pub const SHARED_CATALOG: &str = "memory";
 const TEMPORARY_CATALOG: &str = "temp";
 const SCHEMA: &str = "main";
 const CONCURRENT_PLAN_COUNT: usize = 16;
@@ -68,6 +69,45 @@ pub async fn list_tables(runner: &Arc<StatementRunner>, command: CommandGetTable
     Ok(builder.build()?)
 }
 
+fn create_bitmask<Flag: Into<i32>>(flags: impl IntoIterator<Item = Flag>) -> i32 {
+    flags.into_iter().map(|flag| 1 << flag.into()).sum()
+}
+
+/// JDBC's `DatabaseMetaData` denies each capability that is missing here, and tools then do not generate such SQL.
+fn append_capabilities(builder: &mut SqlInfoDataBuilder) {
+    use SqlOuterJoinsSupportLevel::*;
+    use SqlSupportedGroupBy::*;
+    use SqlSupportedSubqueries::*;
+    use SqlSupportedUnions::*;
+    let subqueries =
+        [SqlSubqueriesInComparisons, SqlSubqueriesInExists, SqlSubqueriesInIns, SqlSubqueriesInQuantifieds];
+    let bitmasks = [
+        (SqlInfo::SqlSupportedGroupBy, create_bitmask([SqlGroupByUnrelated, SqlGroupByBeyondSelect])),
+        (SqlInfo::SqlOuterJoinsSupportLevel, create_bitmask([SqlLimitedOuterJoins, SqlFullOuterJoins])),
+        (SqlInfo::SqlSupportedSubqueries, create_bitmask(subqueries)),
+        (SqlInfo::SqlSupportedUnions, create_bitmask([SqlUnion, SqlUnionAll])),
+        (SqlInfo::SqlSupportedResultSetTypes, create_bitmask([SqlSupportedResultSetType::SqlResultSetTypeForwardOnly])),
+    ];
+    bitmasks.into_iter().for_each(|(name, bitmask)| builder.append(name, bitmask));
+    let capabilities = [
+        SqlInfo::SqlCatalogAtStart,
+        SqlInfo::SqlCorrelatedSubqueriesSupported,
+        SqlInfo::SqlNullPlusNullIsNull,
+        SqlInfo::SqlSupportsColumnAliasing,
+        SqlInfo::SqlSupportsExpressionsInOrderBy,
+        SqlInfo::SqlSupportsLikeEscapeClause,
+        SqlInfo::SqlSupportsOrderByUnrelated,
+        SqlInfo::SqlSupportsTableCorrelationNames,
+    ];
+    capabilities.into_iter().for_each(|name| builder.append(name, true));
+    let terms = [
+        (SqlInfo::SqlCatalogTerm, "catalog"),
+        (SqlInfo::SqlSchemaTerm, "schema"),
+        (SqlInfo::SqlSearchStringEscape, "\\"),
+    ];
+    terms.into_iter().for_each(|(name, text)| builder.append(name, text));
+}
+
 pub fn describe_server(command: CommandGetSqlInfo) -> Result<RecordBatch> {
     let mut builder = SqlInfoDataBuilder::new();
     builder.append(SqlInfo::FlightSqlServerName, "coldq");
@@ -77,6 +117,7 @@ pub fn describe_server(command: CommandGetSqlInfo) -> Result<RecordBatch> {
     builder.append(SqlInfo::FlightSqlServerSql, true);
     builder.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
     builder.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+    append_capabilities(&mut builder);
     Ok(command.into_builder(&builder.build()?).build()?)
 }
 

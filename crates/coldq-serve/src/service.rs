@@ -1,4 +1,5 @@
-//! The calls of Flight SQL. `GetFlightInfo` runs a statement to its end, and `DoGet` only reads what that call saved.
+//! The calls of Flight SQL. `GetFlightInfo` starts a statement, and returns once a query is planned or a write has ended.
+//! `DoGet` waits for the query, because it is the only call that JDBC's `cancel` and query timeout interrupt.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -21,7 +22,9 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::authorization::AUTHORIZATION;
-use crate::statements::{Result, Rows, StatementRunner, convert_error, convert_parameters, create_internal_error};
+use crate::rows::Rows;
+use crate::session_options::run_session_action;
+use crate::statements::{Result, StatementRunner, convert_error, convert_parameters, create_internal_error};
 use crate::{generate_token, metadata};
 
 const TICKET_LIFETIME: Duration = Duration::from_secs(600);
@@ -73,7 +76,7 @@ impl Service {
     fn offer_rows(&self, rows: Rows) -> InfoResult {
         let ticket = sql::TicketStatementQuery { statement_handle: generate_token().into() };
         let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
-        let info = FlightInfo { schema: encode_schema(&*rows.get_schema()?)?, ..FlightInfo::new() };
+        let info = FlightInfo { schema: encode_schema(&rows.get_schema())?, ..FlightInfo::new() };
         self.rows_by_ticket.insert(ticket.statement_handle, rows);
         Ok(Response::new(info.with_endpoint(endpoint).with_ordered(true)))
     }
@@ -101,7 +104,7 @@ impl FlightSqlService for Service {
     }
 
     async fn get_flight_info_statement(&self, command: sql::CommandStatementQuery, _: InfoRequest) -> InfoResult {
-        self.offer_rows(Rows::from_output(self.runner.run_statement(command.query, Vec::new()).await?)?)
+        self.offer_rows(self.runner.start_statement(command.query, Vec::new()).await?)
     }
 
     async fn do_get_statement(
@@ -112,7 +115,7 @@ impl FlightSqlService for Service {
         let rows = self.rows_by_ticket.get(&ticket.statement_handle);
         let rows =
             rows.ok_or_else(|| Status::not_found("the ticket has expired; `coldq result` reads a saved result"))?;
-        Ok(Response::new(rows.encode_batches()?))
+        Ok(Response::new(rows.encode_batches()))
     }
 
     async fn do_put_statement_update(&self, command: sql::CommandStatementUpdate, _: PutRequest) -> Result<i64> {
@@ -168,7 +171,7 @@ impl FlightSqlService for Service {
         _: InfoRequest,
     ) -> InfoResult {
         let PreparedText { sql, parameters } = self.get_prepared_text(&command.prepared_statement_handle)?;
-        self.offer_rows(Rows::from_output(self.runner.run_statement(sql, parameters).await?)?)
+        self.offer_rows(self.runner.start_statement(sql, parameters).await?)
     }
 
     async fn do_put_prepared_statement_update(
@@ -220,6 +223,15 @@ impl FlightSqlService for Service {
 
     async fn get_flight_info_imported_keys(&self, _: sql::CommandGetImportedKeys, _: InfoRequest) -> InfoResult {
         self.offer_metadata(Ok(metadata::list_foreign_keys()))
+    }
+
+    async fn get_flight_info_cross_reference(&self, _: sql::CommandGetCrossReference, _: InfoRequest) -> InfoResult {
+        self.offer_metadata(Ok(metadata::list_foreign_keys()))
+    }
+
+    async fn do_action_fallback(&self, request: Request<Action>) -> StreamResult<arrow_flight::Result> {
+        let body = run_session_action(request.into_inner())?;
+        Ok(Response::new(stream::iter([Ok(arrow_flight::Result { body })]).boxed()))
     }
 
     async fn register_sql_info(&self, _: i32, _: &sql::SqlInfo) {}

@@ -1,23 +1,23 @@
-//! Runs statements in the session, and converts their parameters and rows.
+//! Runs statements in the session, and converts their parameters.
 //!
 //! Invariant: a statement whose call is cancelled or disconnected is interrupted as by Ctrl-C, and never abandoned.
 
 use std::fmt::Display;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::{Schema, SchemaRef};
-use arrow_flight::FlightData;
-use arrow_flight::encode::FlightDataEncoderBuilder;
-use arrow_flight::error::FlightError;
-use coldq_client::{ClientError, QueryOptions, QueryResult, QueryWatcher, Session, StatementOutput};
-use coldq_encoding::{convert_batch, encode_parameter, get_portable_schema, get_table_schema};
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use coldq_client::{ClientError, QueryOptions, QueryWatcher, Session, StatementOutput};
+use coldq_encoding::{encode_parameter, get_table_schema};
 use datafusion::common::ScalarValue;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::mpsc::unbounded_channel;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::{Code, Status};
+
+use crate::rows::{Rows, describe_columns};
 
 pub type Result<T, E = Status> = std::result::Result<T, E>;
 
@@ -47,47 +47,6 @@ pub fn convert_parameters(batch: &RecordBatch) -> anyhow::Result<Vec<Vec<ScalarV
     Ok(rows)
 }
 
-#[derive(Clone)]
-pub enum Rows {
-    Saved(Arc<QueryResult>),
-    Local(RecordBatch),
-}
-
-impl Rows {
-    pub fn from_output(output: StatementOutput) -> Result<Self> {
-        Ok(match output {
-            StatementOutput::Rows(result) => Self::Saved(Arc::new(result)),
-            StatementOutput::Change(_) => Self::Local(RecordBatch::new_empty(Schema::empty().into())),
-            StatementOutput::Explanation { text, .. } => {
-                let lines: ArrayRef = Arc::new(StringArray::from_iter_values(text.lines().collect::<Vec<_>>()));
-                Self::Local(RecordBatch::try_from_iter([("plan", lines)]).map_err(create_internal_error)?)
-            }
-        })
-    }
-
-    pub fn get_schema(&self) -> Result<SchemaRef> {
-        match self {
-            Self::Saved(result) => Ok(get_portable_schema(&*result.get_schema().map_err(convert_error)?)),
-            Self::Local(batch) => Ok(batch.schema()),
-        }
-    }
-
-    pub fn encode_batches(self) -> Result<BoxStream<'static, Result<FlightData>>> {
-        let schema = self.get_schema()?;
-        let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
-        let batches = match self {
-            Self::Local(batch) => stream::iter([Ok(batch)]).boxed(),
-            Self::Saved(result) => (result.read_batches().map_err(convert_error)?.1)
-                .map(move |batch| {
-                    let batch = batch.map_err(|error| convert_error(error.into()))?;
-                    convert_batch(&batch, &schema).map_err(create_internal_error)
-                })
-                .boxed(),
-        };
-        Ok(encoder.build(batches.err_into::<FlightError>()).err_into().boxed())
-    }
-}
-
 pub struct StatementRunner {
     pub session: Session,
     pub options: QueryOptions,
@@ -106,29 +65,53 @@ impl StatementRunner {
         self.tasks.wait().await;
     }
 
-    /// Runs `operation` to its end in a task of its own. Dropping the returned future interrupts it.
-    async fn run_interruptible<T: Send + 'static>(
+    fn create_watcher(&self) -> QueryWatcher {
+        QueryWatcher { interrupt: self.shutdown.child_token(), ..QueryWatcher::default() }
+    }
+
+    /// Runs `operation` to its end in a task of its own, even if the returned future is dropped.
+    fn spawn_operation<T: Send + 'static>(
         self: &Arc<Self>,
+        watcher: QueryWatcher,
         operation: impl AsyncFnOnce(&Self, &QueryWatcher) -> coldq_client::Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let watcher = QueryWatcher { interrupt: self.shutdown.child_token(), ..QueryWatcher::default() };
-        let _guard = watcher.interrupt.clone().drop_guard();
+    ) -> BoxFuture<'static, Result<T>> {
         let (runner, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let task =
             self.tasks.spawn_blocking(move || runtime.block_on(operation(&runner, &watcher)).map_err(convert_error));
-        task.await.map_err(create_internal_error)?
+        task.map(|output| output.map_err(create_internal_error)?).boxed()
     }
 
-    pub async fn run_statement(self: &Arc<Self>, sql: String, parameters: Vec<ScalarValue>) -> Result<StatementOutput> {
+    fn spawn_statement(
+        self: &Arc<Self>,
+        watcher: QueryWatcher,
+        sql: String,
+        parameters: Vec<ScalarValue>,
+    ) -> BoxFuture<'static, Result<StatementOutput>> {
         let mut options = self.options.clone();
         options.sql.positional_parameters = parameters;
-        self.run_interruptible(async move |runner, watcher| runner.session.run_text(&sql, &options, watcher).await)
-            .await
+        self.spawn_operation(watcher, async move |runner, watcher| {
+            runner.session.run_text(&sql, &options, watcher).await
+        })
+    }
+
+    /// Returns once the text's query is planned, or else once the text has ended.
+    pub async fn start_statement(self: &Arc<Self>, sql: String, parameters: Vec<ScalarValue>) -> Result<Rows> {
+        let ((sender, mut schemas), mut watcher) = (unbounded_channel(), self.create_watcher());
+        watcher.on_plan = Some(Box::new(move |schema| drop(sender.send(describe_columns(schema)))));
+        let guard = watcher.interrupt.clone().drop_guard();
+        let output = self.spawn_statement(watcher, sql, parameters);
+        // The channel closes when the text ends.
+        match schemas.recv().await {
+            Some(schema) => Ok(Rows::from_running_query(schema, output, guard.disarm())),
+            None => Rows::from_ended_statement(output.await?),
+        }
     }
 
     /// Returns the number of rows that the statement wrote.
     pub async fn run_update(self: &Arc<Self>, sql: String, parameters: Vec<ScalarValue>) -> Result<i64> {
-        match self.run_statement(sql, parameters).await? {
+        let watcher = self.create_watcher();
+        let _guard = watcher.interrupt.clone().drop_guard();
+        match self.spawn_statement(watcher, sql, parameters).await? {
             StatementOutput::Change(change) => Ok(change.row_count.unwrap_or(0) as i64),
             _ => Ok(0),
         }
@@ -139,6 +122,8 @@ impl StatementRunner {
         let describe_text = async move |runner: &Self, watcher: &QueryWatcher| {
             runner.session.describe_text(&sql, &runner.options, watcher).await
         };
-        Ok(get_portable_schema(&*self.run_interruptible(describe_text).await?))
+        let watcher = self.create_watcher();
+        let _guard = watcher.interrupt.clone().drop_guard();
+        Ok(describe_columns(&*self.spawn_operation(watcher, describe_text).await?))
     }
 }

@@ -202,7 +202,7 @@ pub fn create_watcher(interrupt: CancellationToken) -> QueryWatcher {
             interrupt,
             on_change: Some(Box::new(print_change)),
             on_launch: Some(Box::new(|query_id| print_message(&format!("query {query_id}")))),
-            on_progress: None,
+            ..QueryWatcher::default()
         };
     }
     let style = ProgressStyle::with_template("{spinner} {elapsed} {wide_msg}").expect("the template is valid");
@@ -218,5 +218,6 @@ pub fn create_watcher(interrupt: CancellationToken) -> QueryWatcher {
             launch_line.set_message("running");
         })),
         on_progress: Some(Box::new(move |progress| line.set_message(describe_progress(progress)))),
+        ..QueryWatcher::default()
     }
 }
