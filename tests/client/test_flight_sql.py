@@ -1,5 +1,6 @@
 """`coldq serve`, through the ADBC driver for Flight SQL, and through the calls that the JDBC driver makes."""
 
+import re
 import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +34,10 @@ def encode_field(number, value):
     return bytes([number << 3 | 2, *length]) + body
 
 
+def encode_command(name, body):
+    return encode_field(1, f"type.googleapis.com/arrow.flight.protocol.sql.{name}") + encode_field(2, body)
+
+
 class FlightConnection:
     """Makes single calls. pyarrow has Flight without its SQL messages."""
 
@@ -41,10 +46,24 @@ class FlightConnection:
         self.options = flight.FlightCallOptions(headers=[self.client.authenticate_basic_token("anyone", server.token)])
 
     def get_flight_info(self, command_name, body=b""):
-        command = encode_field(1, f"type.googleapis.com/arrow.flight.protocol.sql.{command_name}") + encode_field(
-            2, body
-        )
-        return self.client.get_flight_info(flight.FlightDescriptor.for_command(command), self.options)
+        descriptor = flight.FlightDescriptor.for_command(encode_command(command_name, body))
+        flight_info = self.client.get_flight_info(descriptor, self.options)
+        assert flight_info.descriptor == descriptor
+        return flight_info
+
+    def prepare_statement(self, sql):
+        """Returns the body of a command that names the statement."""
+        request = encode_command("ActionCreatePreparedStatementRequest", encode_field(1, sql))
+        [response] = self.run_action("CreatePreparedStatement", request)
+        return encode_field(1, re.search(rb"[0-9a-f]{32}", response)[0])
+
+    def put_parameters(self, command_name, body, batch):
+        descriptor = flight.FlightDescriptor.for_command(encode_command(command_name, body))
+        writer, responses = self.client.do_put(descriptor, batch.schema, self.options)
+        with writer:
+            writer.write_batch(batch)
+            writer.done_writing()
+            return responses.read().to_pybytes()
 
     def start_query(self, sql):
         return self.get_flight_info("CommandStatementQuery", encode_field(1, sql))
@@ -124,13 +143,18 @@ def test_cancellation_and_shutdown_stop_the_query(start_server, connection, endl
     def list_statuses():
         return connection.read_history(user=tmp_path.name)["status"].to_pylist()
 
+    def read_rows():
+        return pa.RecordBatchReader.from_stream(cursor.adbc_statement.execute_query()[0]).read_all()
+
     server = start_server(COLDQ_USER=tmp_path.name)
     cursor = server.open_cursor()
+    # `execute` would prepare the statement, and closing that needs the server.
+    cursor.adbc_statement.set_sql_query(endless_sql)
     with ThreadPoolExecutor() as executor:
-        execution = executor.submit(lambda: cursor.execute(endless_sql).fetchall())
+        execution = executor.submit(read_rows)
         wait_until(list_statuses, "the query has started")
         server.process.send_signal(signal.SIGTERM) if stops_server else cursor.adbc_cancel()
-        assert isinstance(execution.exception(), dbapi.Error)
+        assert isinstance(execution.exception(), (dbapi.Error, pa.ArrowException, OSError))
     wait_until(lambda: list_statuses() == ["cancelled"], "the query is cancelled")
 
 
@@ -198,3 +222,18 @@ def test_metadata_and_session_calls_of_jdbc_are_answered(start_server):
     with pytest.raises(pa.ArrowInvalid, match="the only session option"):
         set_catalog("other")
     assert client.run_action("CloseSession") == [b"\x08\x01"]
+
+
+def test_prepared_statements_of_jdbc_run(start_server, tmp_path):
+    def run_update(sql, columns):
+        body = client.prepare_statement(sql)
+        return client.put_parameters("CommandPreparedStatementUpdate", body, pa.record_batch(columns))
+
+    client = FlightConnection(start_server(COLDQ_URL=f"s3://coldq/flight/{tmp_path.name}"))
+    # Without parameters, JDBC sends a batch without columns. The response's only field is the row count.
+    assert run_update("CREATE TABLE t AS SELECT 1 AS n", {}) == b"\x08\x01"
+    assert run_update("INSERT INTO t VALUES (?)", {"$1": ["2", "3"]}) == b"\x08\x02"
+    body = client.prepare_statement("FROM t WHERE n > ? ORDER BY n")
+    assert client.put_parameters("CommandPreparedStatementQuery", body, pa.record_batch({"$1": ["1"]})) == body
+    rows = client.open_stream(client.get_flight_info("CommandPreparedStatementQuery", body)).read_all()
+    assert rows.to_pydict() == {"n": [2, 3]}

@@ -73,16 +73,17 @@ impl Service {
         }
     }
 
-    fn offer_rows(&self, rows: Rows) -> InfoResult {
+    /// Java's and C++'s clients reject a response that does not repeat the descriptor of `request`.
+    fn offer_rows(&self, request: InfoRequest, rows: Rows) -> InfoResult {
         let ticket = sql::TicketStatementQuery { statement_handle: generate_token().into() };
         let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
         let info = FlightInfo { schema: encode_schema(&rows.get_schema())?, ..FlightInfo::new() };
         self.rows_by_ticket.insert(ticket.statement_handle, rows);
-        Ok(Response::new(info.with_endpoint(endpoint).with_ordered(true)))
+        Ok(Response::new(info.with_descriptor(request.into_inner()).with_endpoint(endpoint).with_ordered(true)))
     }
 
-    fn offer_metadata(&self, batch: anyhow::Result<RecordBatch>) -> InfoResult {
-        self.offer_rows(Rows::Local(batch.map_err(|error| Status::unknown(format!("{error:#}")))?))
+    fn offer_metadata(&self, request: InfoRequest, batch: anyhow::Result<RecordBatch>) -> InfoResult {
+        self.offer_rows(request, Rows::Local(batch.map_err(|error| Status::unknown(format!("{error:#}")))?))
     }
 
     fn get_prepared_text(&self, handle: &Bytes) -> Result<PreparedText> {
@@ -103,8 +104,8 @@ impl FlightSqlService for Service {
         Ok(response)
     }
 
-    async fn get_flight_info_statement(&self, command: sql::CommandStatementQuery, _: InfoRequest) -> InfoResult {
-        self.offer_rows(self.runner.start_statement(command.query, Vec::new()).await?)
+    async fn get_flight_info_statement(&self, command: sql::CommandStatementQuery, request: InfoRequest) -> InfoResult {
+        self.offer_rows(request, self.runner.start_statement(command.query, Vec::new()).await?)
     }
 
     async fn do_get_statement(
@@ -168,10 +169,10 @@ impl FlightSqlService for Service {
     async fn get_flight_info_prepared_statement(
         &self,
         command: sql::CommandPreparedStatementQuery,
-        _: InfoRequest,
+        request: InfoRequest,
     ) -> InfoResult {
         let PreparedText { sql, parameters } = self.get_prepared_text(&command.prepared_statement_handle)?;
-        self.offer_rows(self.runner.start_statement(sql, parameters).await?)
+        self.offer_rows(request, self.runner.start_statement(sql, parameters).await?)
     }
 
     async fn do_put_prepared_statement_update(
@@ -193,40 +194,48 @@ impl FlightSqlService for Service {
         Ok(row_count)
     }
 
-    async fn get_flight_info_catalogs(&self, command: sql::CommandGetCatalogs, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(metadata::list_catalogs(command))
+    async fn get_flight_info_catalogs(&self, command: sql::CommandGetCatalogs, request: InfoRequest) -> InfoResult {
+        self.offer_metadata(request, metadata::list_catalogs(command))
     }
 
-    async fn get_flight_info_schemas(&self, command: sql::CommandGetDbSchemas, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(metadata::list_schemas(command))
+    async fn get_flight_info_schemas(&self, command: sql::CommandGetDbSchemas, request: InfoRequest) -> InfoResult {
+        self.offer_metadata(request, metadata::list_schemas(command))
     }
 
-    async fn get_flight_info_tables(&self, command: sql::CommandGetTables, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(metadata::list_tables(&self.runner, command).await)
+    async fn get_flight_info_tables(&self, command: sql::CommandGetTables, request: InfoRequest) -> InfoResult {
+        self.offer_metadata(request, metadata::list_tables(&self.runner, command).await)
     }
 
-    async fn get_flight_info_table_types(&self, command: sql::CommandGetTableTypes, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(metadata::list_table_types(command))
+    async fn get_flight_info_table_types(
+        &self,
+        command: sql::CommandGetTableTypes,
+        request: InfoRequest,
+    ) -> InfoResult {
+        self.offer_metadata(request, metadata::list_table_types(command))
     }
 
-    async fn get_flight_info_sql_info(&self, command: sql::CommandGetSqlInfo, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(metadata::describe_server(command))
+    async fn get_flight_info_sql_info(&self, command: sql::CommandGetSqlInfo, request: InfoRequest) -> InfoResult {
+        self.offer_metadata(request, metadata::describe_server(command))
     }
 
-    async fn get_flight_info_primary_keys(&self, _: sql::CommandGetPrimaryKeys, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(Ok(metadata::list_primary_keys()))
+    async fn get_flight_info_primary_keys(&self, _: sql::CommandGetPrimaryKeys, request: InfoRequest) -> InfoResult {
+        self.offer_metadata(request, Ok(metadata::list_primary_keys()))
     }
 
-    async fn get_flight_info_exported_keys(&self, _: sql::CommandGetExportedKeys, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(Ok(metadata::list_foreign_keys()))
+    async fn get_flight_info_exported_keys(&self, _: sql::CommandGetExportedKeys, request: InfoRequest) -> InfoResult {
+        self.offer_metadata(request, Ok(metadata::list_foreign_keys()))
     }
 
-    async fn get_flight_info_imported_keys(&self, _: sql::CommandGetImportedKeys, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(Ok(metadata::list_foreign_keys()))
+    async fn get_flight_info_imported_keys(&self, _: sql::CommandGetImportedKeys, request: InfoRequest) -> InfoResult {
+        self.offer_metadata(request, Ok(metadata::list_foreign_keys()))
     }
 
-    async fn get_flight_info_cross_reference(&self, _: sql::CommandGetCrossReference, _: InfoRequest) -> InfoResult {
-        self.offer_metadata(Ok(metadata::list_foreign_keys()))
+    async fn get_flight_info_cross_reference(
+        &self,
+        _: sql::CommandGetCrossReference,
+        request: InfoRequest,
+    ) -> InfoResult {
+        self.offer_metadata(request, Ok(metadata::list_foreign_keys()))
     }
 
     async fn do_action_fallback(&self, request: Request<Action>) -> StreamResult<arrow_flight::Result> {
