@@ -50,6 +50,7 @@ PLAN_FEATURES = {
     "ASOF in scanned cells": rf"AsofJoinExec: mode=cell{SAME_STAGE}TableScanExec.*cell_count",
     "ASOF in sampled cells": r"AssignRanges(?s:.*)mode=cell.*\n(?:.*(?:Projection|Exchange).*\n)+(?!    )",
     "ASOF that reduces the right input": r"AsofJoinExec: mode=reduce",
+    "chain of ASOF joins in cells": r"AsofSideOutputExec: LatestRows(?s:.*)AsofJoinExec: mode=cell.*\n *AsofJoinExec",
     "markouts": r"AsofJoinExec.*probes=\[[^\]]*, ",
     "history look-back": r"HistoryScanExec",
     "look-back by dictionaries": r"probes_dictionaries=true",

@@ -147,8 +147,12 @@ def draw_join(generator: ExpressionGenerator, left: Relation, right: Relation) -
     return Relation(sql, scope.columns, row_count, scope.unique_key if is_key_valid else None, row_order=row_order)
 
 
-def draw_asof_join(generator: ExpressionGenerator, left: Relation, rights: Sequence[Relation]) -> Relation:
-    """Joins each of `rights` on the same keys. Several aliases of one table with shifted times are markouts."""
+def draw_asof_join(
+    generator: ExpressionGenerator, left: Relation, rights: Sequence[Relation], is_chained: bool = False
+) -> Relation:
+    """Joins each of `rights` on the same keys. Several aliases of one table with shifted times are markouts.
+
+    With `is_chained`, the join is on the symbol and the time."""
     random = generator.random
     key_origins = random.choice(
         ((), *(("symbol",),) * 6, ("symbol", "date"), ("symbol", "venue"), ("account",), ("note", "account"), ("",))
@@ -159,6 +163,9 @@ def draw_asof_join(generator: ExpressionGenerator, left: Relation, rights: Seque
     is_sampled = generator.draw_flag(0.12)
     if is_sampled:
         key_origins = random.choice(((), (), ("is_buy",), key_origins))
+    if is_chained:
+        key_origins = random.choice((("symbol",), ("symbol",), ("symbol", "venue")))
+        time_origin, is_sampled = "ts", False
     joined = left
     for right in rights:
         keys = [draw_pair(generator, left, right, origin) for origin in key_origins]

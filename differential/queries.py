@@ -26,6 +26,7 @@ from differential.relations import (
     join_sql,
     mark_reference_sql,
 )
+from differential.shared_stages import draw_asof_chain, join_own_groups
 from differential.tables import Domain
 
 SET_OPERATORS = ("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL")
@@ -100,7 +101,14 @@ class QueryGenerator(ExpressionGenerator):
 
     def _draw_from_clause(self, depth: int) -> Relation:
         random = self.random
-        shape = random.choices(("input", "join", "asof", "lateral", "sorted join", "cells"), (10, 6, 5, 1, 1, 2))[0]
+        shape = random.choices(
+            ("input", "join", "asof", "lateral", "sorted join", "cells", "chain", "groups"), (10, 6, 5, 1, 1, 2, 1, 1)
+        )[0]
+        if shape == "chain":
+            rights = [self._draw_table() for _ in range(random.choice((2, 2, 3)))]
+            return draw_asof_chain(self, self._draw_table("trades"), rights)
+        if shape == "groups":
+            return self._draw_window_above_groups()
         if shape == "cells":
             left, right = self._draw_bars(), self._draw_table()
             return random.choice((left, draw_join(self, left, right), draw_asof_join(self, left, [right])))
@@ -172,6 +180,21 @@ class QueryGenerator(ExpressionGenerator):
         else:
             clauses = f"FROM {table.sql} GROUP BY {join_sql(keys)}"
             query = self._create_select([*keys, draw_aggregate(self, table)], clauses, table.row_count, keys)
+        return query.with_alias(f"({query.sql})", self._create_name("t"))
+
+    def _draw_window_above_groups(self) -> Relation:
+        """Returns windows by symbol over an aggregate's groups, or over a table that is joined to them."""
+        table, is_joined = self._draw_table(), self.draw_flag(0.5)
+        origins = ("symbol",) if is_joined else ("symbol", self.random.choice(("venue", "date", "size")))
+        keys = [next(column for column in table.columns if column.origin == name) for name in origins]
+        clauses = f"FROM {table.sql} GROUP BY {join_sql(keys)}"
+        groups = self._create_select([*keys, draw_aggregate(self, table)], clauses, table.row_count, keys)
+        scope = groups.with_alias(f"({groups.sql})", self._create_name("t"))
+        if is_joined:
+            scope = join_own_groups(self, self._draw_table(), scope)
+        symbol = next(column for column in scope.columns if column.origin == "symbol")
+        items = list(dict.fromkeys([*self._draw_columns(scope), *draw_window_calls(self, scope, [symbol])]))
+        query = self._select_rows(scope, items, f"FROM {scope.sql}")
         return query.with_alias(f"({query.sql})", self._create_name("t"))
 
     def _draw_correlated_input(self, outer: Relation, keyword: str = "") -> Relation:

@@ -111,8 +111,10 @@ pub async fn plan_query_into(
 
     let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));
-    let mut relation =
-        distributor.distribute(&plan, RequiredProperties { order: RequiredOrder::AcrossTasks, seconds_per_row })?;
+    let mut relation = distributor.distribute(
+        &plan,
+        RequiredProperties { order: RequiredOrder::AcrossTasks, ..RequiredProperties::unordered(seconds_per_row) },
+    )?;
     // The result stage has one output.
     let fragment = if relation.get_only_fragment().is_some_and(|fragment| fragment.stage_index.is_none()) {
         relation.fragments.remove(0)

@@ -39,6 +39,8 @@ pub(crate) struct CommittedOutput {
     pub fragment: Fragment,
     /// Finite in an alternative that runs only if the output is small.
     pub max_row_count: f64,
+    /// Set if every task of a consumer is to read all rows.
+    pub broadcast_plan: Option<Plan>,
 }
 
 impl CommittedOutput {
@@ -112,6 +114,7 @@ impl StageBuilder {
             output_index: draft.outputs.len() as u32 - 1,
             fragment,
             max_row_count: f64::INFINITY,
+            broadcast_plan: None,
         }
     }
 

@@ -136,9 +136,9 @@ impl Estimator<'_> {
             match binary.op() {
                 Operator::And => combine_sides(|left, right| left * right),
                 Operator::Or => combine_sides(|left, right| left + right - left * right),
-                operator @ (Operator::Eq | Operator::NotEq) => {
+                operator @ (Operator::Eq | Operator::NotEq | Operator::IsDistinctFrom) => {
                     let operand = if get_literal(left).is_some() { right } else { left };
-                    complement_if(*operator == Operator::NotEq, self.estimate_equality(operand, 1))
+                    complement_if(*operator != Operator::Eq, self.estimate_equality(operand, 1))
                 }
                 _ if self.assumption == Assumption::Low => self.fill_estimates(LOW_SELECTIVITY),
                 _ => self.fill_estimates(DEFAULT_SELECTIVITY),

@@ -13,7 +13,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use itertools::Itertools;
 
 use super::matcher::{Matches, NO_MATCH};
-use super::{AsofSpecification, Direction, OutputColumn};
+use super::{AsofSpecification, Deferral, Direction, OutputColumn};
 use crate::batch_buffer::BatchBuffer;
 use crate::key_interner::{NULL_KEY_ID, mask_null_rows};
 use crate::time_encoding::EncodedTime;
@@ -172,8 +172,13 @@ impl JoinedChunk {
 
     /// A row is resolved if it belongs to this cell, and each probe has a match here or has a null and matches nowhere.
     fn find_resolved_rows(&self, batch: &LeftBatch) -> BooleanBuffer {
+        let Deferral::Unmatched { required_columns } = &self.specification.deferral else {
+            return batch.local_rows[0].clone();
+        };
+        let nulls = required_columns.iter().filter_map(|&index| batch.rows.column(index).logical_nulls());
+        let complete_rows = nulls.fold(batch.local_rows[0].clone(), |rows, nulls| &rows & nulls.inner());
         let probes = batch.valid_rows.iter().enumerate();
-        probes.fold(batch.local_rows[0].clone(), |resolved_rows, (probe_index, valid_rows)| {
+        probes.fold(complete_rows, |resolved_rows, (probe_index, valid_rows)| {
             &resolved_rows & &(&self.find_matched_rows(batch, probe_index) | &!valid_rows)
         })
     }

@@ -11,7 +11,7 @@ use datafusion::physical_expr::conjunction;
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
-use super::{AsofJoinExec, AsofSideOutputExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
+use super::{AsofJoinExec, AsofSideOutputExec, AsofSpecification, Deferral, Direction, JoinMode, OutputColumn, Probe};
 use crate::cells::PieceSelection;
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,7 @@ struct JoinRecord {
     key_filter_limit: usize,
     is_left_larger: bool,
     direction: Direction,
+    deferral: Deferral,
     right_outputs: Vec<Vec<u8>>,
     output_columns: Vec<OutputColumn>,
     output_schema: Vec<u8>,
@@ -75,6 +76,7 @@ impl NodeCodec for AsofJoinCodec {
             key_filter_limit: specification.key_filter_limit,
             is_left_larger: specification.is_left_larger,
             direction: specification.direction,
+            deferral: specification.deferral.clone(),
             right_outputs: context.encode_expressions(&specification.right_outputs)?,
             output_columns: specification.output_columns.clone(),
             output_schema: context.encode_schema(&specification.output_schema)?,
@@ -117,6 +119,7 @@ impl NodeCodec for AsofJoinCodec {
             key_filter_limit: record.key_filter_limit,
             is_left_larger: record.is_left_larger,
             direction: record.direction,
+            deferral: record.deferral,
             right_outputs: context.decode_expressions(&record.right_outputs, &right_schema)?,
             output_columns: record.output_columns,
             output_schema: context.decode_schema(&record.output_schema)?,

@@ -30,4 +30,4 @@ pub use exec::{AsofJoinExec, JoinMode};
 pub use history::{DictionaryProbe, HistoryScan};
 pub use reader::{INDEX_BYTES_PER_LOCAL_PROBE, INDEX_BYTES_PER_PROBE};
 pub use side_output::{AsofSideOutputExec, SideOutput};
-pub use specification::{AsofSpecification, Direction, OutputColumn, Probe};
+pub use specification::{AsofSpecification, Deferral, Direction, OutputColumn, Probe};

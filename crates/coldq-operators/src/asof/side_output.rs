@@ -21,7 +21,7 @@ use tokio::sync::Mutex;
 
 use super::chunk::JoinedChunk;
 use super::exec::ChunkStream;
-use super::{AsofJoinExec, JoinMode};
+use super::{AsofJoinExec, Deferral, JoinMode};
 use crate::batch_buffer::BatchBuffer;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,11 +158,14 @@ impl ExecutionPlan for AsofSideOutputExec {
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let join = get_cell_join(&self.join)?;
         let shared = join.shared_run.start_run(join, context)?;
-        let (output, has_reader) = (self.output, join.shared_run.has_reader.get().is_some());
+        // A later join of the cell reads all rows for its own side outputs, even if its consumer has stopped.
+        let may_be_read =
+            join.shared_run.has_reader.get().is_none() || join.get_specification().deferral == Deferral::Never;
+        let output = self.output;
         let finish_run = async move {
             let mut run = shared.lock().await;
             while let Some(chunk) = run.join_next_chunk().await? {
-                run.unread_chunks.extend((!has_reader).then_some(chunk));
+                run.unread_chunks.extend(may_be_read.then_some(chunk));
             }
             let buffers = match output {
                 SideOutput::DeferredRows => std::slice::from_ref(&run.deferred_rows),

@@ -17,6 +17,19 @@ pub enum Direction {
     Forward,
 }
 
+/// The left rows that a cell leaves to a later stage.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deferral {
+    /// Those that a probe may match in another cell, and those with a NULL in one of the left `required_columns`.
+    Unmatched { required_columns: Vec<usize> },
+    /// It emits them without a match, since a later join of the cell defers them.
+    Never,
+}
+
+impl Deferral {
+    pub const UNMATCHED: Self = Self::Unmatched { required_columns: Vec::new() };
+}
+
 /// One look-up for each left row. A join has several when it computes several horizons in one pass.
 #[derive(Debug, Clone)]
 pub struct Probe {
@@ -52,6 +65,7 @@ pub struct AsofSpecification {
     /// True if the left input is expected to have more rows, so that the operator should hold the right one.
     pub is_left_larger: bool,
     pub direction: Direction,
+    pub deferral: Deferral,
     /// Expressions on the right input. They are evaluated only for the rows that the join keeps.
     pub right_outputs: Vec<Expression>,
     pub output_columns: Vec<OutputColumn>,

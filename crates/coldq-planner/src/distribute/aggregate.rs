@@ -20,6 +20,7 @@ use crate::cost::{
     AGGREGATE_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, MERGE_SECONDS_PER_ROW, estimate_row_bytes,
     estimate_transfer_seconds,
 };
+use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::add_required_sorts;
 use crate::distribute::top_rows::answer_aggregate_from_statistics;
@@ -43,6 +44,10 @@ pub(crate) const SORT_SECONDS_PER_VALUE: f64 = 20e-9;
 /// A task's share of the distinct values is at least this many buckets of the largest group.
 const BUCKETS_PER_TASK: f64 = 6.0;
 const MIN_BUCKET_PARTITION_COUNT: u32 = 8192;
+/// A receiver may be planned this many times narrower than the merge, since a decision gives it its real width.
+const MAX_RECEIVER_WIDTH_RATIO: u32 = 16;
+/// A subset of the keys in which one value has a larger share of the groups would limit the width that a decision can choose.
+const MAX_KEY_SHARE: f64 = 0.01;
 
 impl AggregateSize {
     /// For states of a fixed size that have been computed already.
@@ -77,9 +82,12 @@ impl Distributor {
         let function_count = aggregate.aggr_expr().len() as f64 - filter_count + filter_count.sqrt();
         let seconds_per_row = set_count * AGGREGATE_SECONDS_PER_ROW * (1.0 + function_count / 4.0);
         let group_seconds = MERGE_SECONDS_PER_ROW + estimate_transfer_seconds(estimate_row_bytes(&node.schema()));
-        let child_properties =
-            RequiredProperties::unordered(seconds_per_row + group_seconds * group_count / input_row_count);
         let source_columns = list_key_sources(aggregate);
+        let inherited_keys = required.preferred_keys.map_to_input(&source_columns);
+        let child_properties = RequiredProperties {
+            preferred_keys: self.choose_preferred_keys(&group_by.input_exprs(), inherited_keys, aggregate.input())?,
+            ..RequiredProperties::unordered(seconds_per_row + group_seconds * group_count / input_row_count)
+        };
         let cells = self.scan_groups_in_cells(aggregate, group_count, child_properties)?;
         let is_in_cells = cells.is_some();
         let relation = cells.map_or_else(
@@ -207,19 +215,21 @@ impl Distributor {
                 |(_, value_count): &(AggregateId, f64)| (set_count * fragment.row_count).min(state_count * value_count);
             let growing_byte_count = VALUE_BYTES * value_counts.iter().map(count_values).sum::<f64>();
             let row_fraction = (state_count / fragment.row_count.max(1.0)).min(set_count);
+            let hash_columns = fragment.partitioning.map_columns(&key_columns).get_hash_columns().to_vec();
+            let partitioning = Partitioning::from_hash_columns(hash_columns);
             let fragment = fragment.extend(plan, row_fraction, seconds_per_row, &[]);
-            Ok(Fragment { byte_count: fragment.byte_count + growing_byte_count, ..fragment })
+            Ok(Fragment { byte_count: fragment.byte_count + growing_byte_count, partitioning, ..fragment })
         })
     }
 
     pub fn merge_partial_states(
         &mut self,
         aggregate: &AggregateExec,
-        partial_states: Relation,
-        &AggregateSize { group_count, .. }: &AggregateSize,
+        mut partial_states: Relation,
+        size: &AggregateSize,
         required: RequiredProperties,
     ) -> Result<Fragment> {
-        let keys: Vec<Expression> = aggregate.group_expr().output_exprs();
+        let (keys, group_count) = (aggregate.group_expr().output_exprs(), size.group_count);
         let compute_seconds =
             partial_states.get_row_count() * MERGE_SECONDS_PER_ROW + group_count * required.seconds_per_row;
         let task_count = match keys.is_empty() {
@@ -247,9 +257,64 @@ impl Distributor {
                 merge_states(AggregateMode::PartialReduce, merged_row_count.min(fragment.row_count), fragment)?;
             Ok(Fragment { byte_count: fragment.byte_count + growing_byte_count.max(0.0), ..fragment })
         };
-        let partitioned_states = self.partition_by_hash(partial_states, &keys, task_count, &combine_states)?;
-        merge_states(AggregateMode::Final, group_count, partitioned_states)
+        let select_keys = |indices: &[usize]| Vec::from_iter(indices.iter().map(|&index| Arc::clone(&keys[index])));
+        let seconds = estimate_transfer_seconds(partial_states.get_byte_count()) + compute_seconds;
+        if let Some((fragment_index, key_indices)) = find_receiver(&partial_states, task_count)
+            && self.are_keys_balanced(aggregate, &key_indices, size, seconds, task_count)?
+        {
+            let receiver = partial_states.fragments.remove(fragment_index);
+            let received = self.partition_by_hash(
+                partial_states,
+                &select_keys(&key_indices),
+                receiver.task_count,
+                &combine_states,
+            )?;
+            return merge_states(AggregateMode::Final, group_count, received.append_rows(receiver)?);
+        }
+        let mut key_indices =
+            Vec::from_iter(required.preferred_keys.iterate_columns().filter(|&index| index < keys.len()));
+        if !self.are_keys_balanced(aggregate, &key_indices, size, seconds, task_count)? {
+            key_indices = Vec::from_iter(0..keys.len());
+        }
+        let states = self.partition_by_hash(partial_states, &select_keys(&key_indices), task_count, &combine_states)?;
+        merge_states(AggregateMode::Final, group_count, states)
     }
+
+    /// Returns true if `task_count` tasks that partition by the keys at `key_indices`, instead of all keys, lose less than
+    /// a stage's latency on their `work_seconds`.
+    fn are_keys_balanced(
+        &mut self,
+        aggregate: &AggregateExec,
+        key_indices: &[usize],
+        size: &AggregateSize,
+        work_seconds: f64,
+        task_count: u32,
+    ) -> Result<bool> {
+        if key_indices.len() == aggregate.group_expr().num_group_exprs() {
+            return Ok(true);
+        }
+        // The states of a frequent key hold more values than others.
+        if key_indices.is_empty() || !size.value_counts.is_empty() {
+            return Ok(false);
+        }
+        let share = self.estimator.estimate_max_groups_per_key(aggregate, key_indices)? / size.group_count;
+        Ok(share <= MAX_KEY_SHARE
+            && (share - 1.0 / f64::from(task_count)) * work_seconds <= self.cost_model.stage_latency_seconds)
+    }
+}
+
+/// Finds a fragment of partial states that waits for a hash exchange by some of the keys anyway, such as the deferred rows
+/// of cells, and so can receive the other fragments. Returns its index, and those of its keys in hashing order.
+fn find_receiver(states: &Relation, task_count: u32) -> Option<(usize, Vec<usize>)> {
+    let can_receive = |fragment: &Fragment| {
+        states.fragments.len() > 1
+            && fragment.task_count > 1
+            && MAX_RECEIVER_WIDTH_RATIO * fragment.task_count >= task_count
+            && fragment.stage_index.is_none()
+            && !fragment.partitioning.get_hash_columns().is_empty()
+    };
+    let index = states.fragments.iter().position(can_receive)?;
+    Some((index, states.fragments[index].partitioning.get_hash_columns().iter().map(|columns| columns[0]).collect()))
 }
 
 /// Returns, for each key, the input column that it copies.

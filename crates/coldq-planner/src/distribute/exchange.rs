@@ -11,9 +11,7 @@ use coldq_protocol::schedule::MAX_UNMEASURED_TASK_COUNT;
 use coldq_protocol::{Distribution, StageInput};
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::union::UnionExec;
 
 use crate::columns::{create_column, get_column_index};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
@@ -148,14 +146,7 @@ impl Distributor {
         let receiver = relation.fragments.iter().position(can_receive).map(|index| relation.fragments.remove(index));
         let received = self.exchange(relation, &Partitioner::Hash(Vec::new()), 1, combiner)?;
         let Some(receiver) = receiver else { return Ok(received) };
-        let union = UnionExec::try_new(vec![receiver.plan, Arc::clone(&received.plan)])?;
-        Ok(Fragment {
-            plan: Arc::new(CoalescePartitionsExec::new(union)),
-            row_count: receiver.row_count + received.row_count,
-            byte_count: receiver.byte_count + received.byte_count,
-            work_seconds: receiver.work_seconds + received.work_seconds,
-            ..received
-        })
+        received.append_rows(receiver)
     }
 
     /// Returns a plan that emits all rows of `relation`, the same ones in each of `reader_count` tasks.

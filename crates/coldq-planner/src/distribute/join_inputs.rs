@@ -43,8 +43,11 @@ fn is_within_replication_limit(scan: &TableScanExec) -> bool {
         && scan.get_splits().len() <= MAX_REPLICATED_SPLIT_COUNT
 }
 
-/// Returns a plan with which each task computes all rows of `plan` itself, if they are few and deterministic.
+/// Returns a plan with which each task computes or reads all rows of `plan` itself, if they are few and deterministic.
 pub(crate) fn replicate_plan(plan: &Plan) -> Result<Option<Plan>> {
+    if let Some(reader) = SharedRows::find_broadcast_plan(plan) {
+        return Ok(Some(reader));
+    }
     if let Some(ScanSource { scan, columns }) = ScanSource::detect(plan)? {
         let is_replicable = is_within_replication_limit(&scan) && has_deterministic_filter(&scan);
         let replicate_scan = || project_columns(Arc::new(scan.with_replicated_splits()), &columns, &plan.schema());

@@ -17,6 +17,7 @@ mod join_inputs;
 pub(crate) mod lineage;
 mod measured_inputs;
 pub(crate) mod partitioning;
+mod preferred_keys;
 mod quantile;
 mod recursion;
 pub(crate) mod relation;
@@ -58,6 +59,7 @@ use crate::columns::get_column_index;
 use crate::cost::EXPRESSION_SECONDS_PER_ROW;
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::{FragmentInspector, Partitioning};
+use crate::distribute::preferred_keys::PreferredKeys;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::sort::add_required_sorts;
@@ -81,14 +83,15 @@ pub(crate) struct RequiredProperties {
     pub order: RequiredOrder,
     /// The time that later operators in the same tasks spend on each row. It widens the stage.
     pub seconds_per_row: f64,
+    pub preferred_keys: PreferredKeys,
 }
 
 impl RequiredProperties {
-    pub fn unordered(seconds_per_row: f64) -> Self {
-        Self { order: RequiredOrder::Any, seconds_per_row }
+    pub const fn unordered(seconds_per_row: f64) -> Self {
+        Self { order: RequiredOrder::Any, seconds_per_row, preferred_keys: PreferredKeys::NONE }
     }
 
-    pub const SINGLE_TASK_ORDER: Self = Self { order: RequiredOrder::SingleTask, seconds_per_row: 0.0 };
+    pub const SINGLE_TASK_ORDER: Self = Self { order: RequiredOrder::SingleTask, ..Self::unordered(0.0) };
 }
 
 #[derive(Debug)]
@@ -214,6 +217,7 @@ impl Distributor {
         let row_fraction = self.estimator.estimate_row_fraction(node, child)?;
         let child_properties = RequiredProperties {
             seconds_per_row: seconds_per_row + row_fraction * required.seconds_per_row,
+            preferred_keys: required.preferred_keys.map_to_input(&source_columns),
             ..required
         };
         self.distribute(child, child_properties)?.map_fragments(|fragment| {

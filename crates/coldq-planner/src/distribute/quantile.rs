@@ -20,8 +20,8 @@ use crate::distribute::{Distributor, RequiredProperties};
 
 /// Every task receives the brackets of all groups.
 const MAX_GROUP_COUNT: f64 = 300_000.0;
-/// Merging the summaries, gathering the brackets and collapsing the runs.
-const EXTRA_STAGE_COUNT: f64 = 4.0;
+/// Merging the summaries, gathering the brackets and collapsing the runs, in stage latencies. See journal/critical-paths.md.
+const EXTRA_STAGE_COUNT: f64 = 8.0;
 
 /// Returns an aggregate with the groups of `aggregate` that merges the summaries of `steps`.
 fn create_summary_merger(aggregate: &AggregateExec, steps: &QuantileBrackets) -> Result<AggregateExec> {

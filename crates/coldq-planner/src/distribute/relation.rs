@@ -7,6 +7,8 @@ use coldq_operators::cells::{CellColumns, RouteToCells, ShiftRange};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::union::UnionExec;
 
 use crate::columns::get_column_index;
 use crate::cost::estimate_row_bytes;
@@ -90,6 +92,17 @@ impl Fragment {
             clustering: self.clustering.and_then(|clustering| clustering.map_column(source_columns)),
             ..self
         }
+    }
+
+    /// Adds to each task the rows of the same task of `other`, which has the same partitioning and no stage.
+    pub fn append_rows(self, other: Self) -> Result<Self> {
+        Ok(Self {
+            plan: Arc::new(CoalescePartitionsExec::new(UnionExec::try_new(vec![other.plan, self.plan])?)),
+            row_count: other.row_count + self.row_count,
+            byte_count: other.byte_count + self.byte_count,
+            work_seconds: other.work_seconds + self.work_seconds,
+            ..self
+        })
     }
 
     /// Records that the rows are in the cells of `placement`, if there is one.

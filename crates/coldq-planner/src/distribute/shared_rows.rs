@@ -29,6 +29,11 @@ impl SharedRows {
         self
     }
 
+    /// Returns the plan that gives each task all rows of `node`, if those are committed for a broadcast.
+    pub fn find_broadcast_plan(node: &Plan) -> Option<Plan> {
+        Self::find_in(node)?.0.broadcast_plan.clone()
+    }
+
     pub fn read_rows(&self) -> Result<Relation> {
         Ok(self.0.read_rows(Distribution::Unpartitioned)?.into())
     }

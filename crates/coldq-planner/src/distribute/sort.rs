@@ -23,6 +23,8 @@ use crate::statistics::estimate_unnest_factor;
 const ASSUMED_ROW_COUNT: f64 = 50e6;
 /// Fewer unnested rows fit on the disk of one task, and are not worth the stages that measure them.
 const MIN_MEASURED_ROW_COUNT: f64 = 5e6;
+/// An aggregate's width follows from its partial states, and so does not suggest that it has more groups than estimated.
+const MAX_GATHERED_GROUP_COUNT: f64 = 500e3;
 
 impl Distributor {
     pub fn distribute_sort(&mut self, sort: &SortExec, required: RequiredProperties) -> Result<Relation> {
@@ -69,7 +71,10 @@ impl Distributor {
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
         // Range partitioning takes two more stages than a sort in one task. After a wide stage, a decision merges
         // them if the rows are few.
-        let may_be_large = relation.get_task_count() > MAX_UNMEASURED_TASK_COUNT || self.is_size_uncertain(&relation);
+        let has_few_groups =
+            !is_measured && self.estimator.estimate_max_rows_per_key(&[], sort.input())? <= MAX_GATHERED_GROUP_COUNT;
+        let may_be_large = (relation.get_task_count() > MAX_UNMEASURED_TASK_COUNT && !has_few_groups)
+            || self.is_size_uncertain(&relation);
         let task_count = if may_be_large { self.choose_elastic_width(task_count, &[&relation]) } else { task_count };
         let is_worth_partitioning =
             task_count > 1 && (may_be_large || sort_seconds > 2.0 * self.cost_model.stage_latency_seconds);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldq_functions::row_order::detach_tie_breakers;
-use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
+use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Deferral, Direction, JoinMode, OutputColumn, Probe};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::catalog::Session;
@@ -114,6 +114,7 @@ impl ExtensionPlanner for AsofJoinPlanner {
             scan_key_index: None,
             key_filter_limit: 0,
             is_left_larger: false,
+            deferral: Deferral::UNMATCHED,
             right_outputs: right_schema
                 .fields()
                 .iter()

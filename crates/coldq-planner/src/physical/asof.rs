@@ -124,6 +124,7 @@ fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
         scan_key_index: _,
         key_filter_limit: _,
         is_left_larger: _,
+        deferral: _,
     } = &added;
     let is_compatible = added_keys == Some(substitute_all(&fused.left_keys, &left_columns)?)
         && (right_keys, right_time, tie_breakers, direction)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use coldq_fragment::Plan;
 use coldq_scan::TableScanExec;
 use datafusion::common::Statistics;
+use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
@@ -14,6 +15,7 @@ use futures::future::try_join_all;
 
 use crate::distribute::join_filter::restrict_deferred_scans;
 use crate::distribute::top_rows::answer_aggregate_from_statistics;
+use crate::statistics::CardinalityEstimator;
 
 fn list_scans(plan: &Plan) -> Result<Vec<TableScanExec>> {
     let mut scans = Vec::new();
@@ -43,6 +45,21 @@ pub(super) async fn read_needed_manifests(plan: Plan) -> Result<Plan> {
     update_reader_statistics(plan.transform_up(replace_scan).data()?, &mut HashMap::new())
 }
 
+/// DataFusion assumes that an aggregate keeps all rows of its input, and has no distinct counts for its keys.
+fn narrow_estimates(statistics: Arc<Statistics>, body: &Plan) -> Result<Arc<Statistics>> {
+    let mut statistics = Arc::unwrap_or_clone(statistics);
+    let estimates = CardinalityEstimator::default().estimate_statistics(body)?;
+    if matches!(statistics.num_rows, Precision::Inexact(_)) {
+        statistics.num_rows = statistics.num_rows.min(&estimates.num_rows);
+    }
+    for (column, estimate) in std::iter::zip(&mut statistics.column_statistics, &estimates.column_statistics) {
+        if column.distinct_count == Precision::Absent {
+            column.distinct_count = estimate.distinct_count.to_inexact();
+        }
+    }
+    Ok(Arc::new(statistics))
+}
+
 /// Replaces the statistics that the readers of each materialized table have from the bounds of its body's manifests.
 #[recursive::recursive]
 fn update_reader_statistics(node: Plan, bodies: &mut HashMap<u64, Arc<Statistics>>) -> Result<Plan> {
@@ -56,7 +73,7 @@ fn update_reader_statistics(node: Plan, bodies: &mut HashMap<u64, Arc<Statistics
         if let Some(id) = unvisited_body_id.take()
             && let Ok(statistics) = StatisticsContext::new().compute(child.as_ref(), &StatisticsArgs::new())
         {
-            bodies.insert(id, statistics);
+            bodies.insert(id, narrow_estimates(statistics, &child)?);
         }
         Ok(Transformed::yes(child))
     };

@@ -2,6 +2,7 @@
 
 mod cardinality;
 mod key_origins;
+mod key_skew;
 mod list_lengths;
 
 pub(crate) use cardinality::CardinalityEstimator;

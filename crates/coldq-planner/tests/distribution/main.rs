@@ -17,6 +17,7 @@ mod plan_shapes;
 mod planning_limits;
 mod quantiles;
 mod row_order;
+mod shared_stages;
 mod test_database;
 mod ticks;
 mod top_rows;

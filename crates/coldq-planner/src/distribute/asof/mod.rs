@@ -2,6 +2,7 @@
 //!
 //! | Strategy | When | What crosses an exchange |
 //! |---|---|---|
+//! | Chain | several joins look up a large table's rows at one time | as for scanned cells, once |
 //! | One task | both inputs are small | nothing |
 //! | Broadcast right | the right input is small | the right rows |
 //! | Reduce right | the left input is small | the left rows and their matches |
@@ -10,6 +11,7 @@
 //! | Sampled cells | a frequent key would overload its hash partition | both inputs |
 //! | Hash partitions | otherwise | both inputs |
 
+mod chain;
 mod history;
 mod horizons;
 mod small_left;
@@ -20,10 +22,12 @@ use self::horizons::{DeferredSizes, Periods};
 use crate::columns::get_column_index;
 use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cells::{
-    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key, divide_routed_cells,
+    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key,
+    divide_routed_cells, estimate_key_share,
 };
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::CellPlacement;
+use crate::distribute::preferred_keys::PreferredKeys;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::estimate_filter_selectivity;
 use crate::distribute::{Distributor, RequiredProperties};
@@ -38,6 +42,7 @@ use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_plan::empty::EmptyExec;
+use itertools::Itertools;
 
 const SECONDS_PER_PROBE: f64 = 60e-9;
 /// Applies if the left rows are few, so that their index stays in the cache.
@@ -48,6 +53,8 @@ const INDEX_SECONDS_PER_SORTED_ROW: f64 = 12e-9;
 const INDEX_SECONDS_PER_INTERLEAVED_ROW: f64 = 40e-9;
 /// Overstates the time to match one candidate row, so that the resolving stage, which is on the critical path, is wide.
 const SECONDS_PER_CANDIDATE: f64 = 800e-9;
+/// With this many, a key with many left rows most likely has right rows in each of its cells.
+const MIN_RIGHT_ROWS_PER_LEFT_ROW: f64 = 2.0;
 const NO_SHIFT: &[ShiftRange] = &[ShiftRange::NONE];
 
 /// A join with the estimates that every strategy uses.
@@ -59,6 +66,8 @@ struct Join<'a> {
     key_count: f64,
     /// The time for a left row in the join and in the later operators of its task.
     seconds_per_left_row: f64,
+    /// Those of the join's parent, on the left input.
+    preferred_keys: PreferredKeys,
 }
 
 impl Join<'_> {
@@ -87,11 +96,7 @@ impl Join<'_> {
 
     /// Replaces the plan of `left` by `plan`, which joins it to some right rows.
     fn extend_left(&self, left: Fragment, plan: AsofJoinExec) -> Fragment {
-        let get_source = |column: &OutputColumn| {
-            if let OutputColumn::Left { column_index } = *column { Some(column_index) } else { None }
-        };
-        let source_columns: Vec<_> = self.specification.output_columns.iter().map(get_source).collect();
-        left.extend(Arc::new(plan), 1.0, self.get_probe_seconds(), &source_columns)
+        left.extend(Arc::new(plan), 1.0, self.get_probe_seconds(), &list_left_sources(self.specification))
     }
 
     /// Joins task `i` of `left` to task `i` of `right`.
@@ -121,6 +126,14 @@ impl Join<'_> {
         (self.key_count * tree.count_cells_per_key()).min(self.right_row_count) + f64::from(tree.get_cell_count())
     }
 
+    /// True if the deferred rows should stay in their hash partitions by the left `keys`, because the parent groups by those.
+    /// Otherwise several tasks may share a key with many left rows and few right ones, which has nearly all of them deferred.
+    fn should_keep_partitions(&self, keys: &[Expression]) -> bool {
+        let is_preferred =
+            |key| get_column_index(key).is_some_and(|index| self.preferred_keys.iterate_columns().contains(&index));
+        keys.iter().all(is_preferred) && self.right_row_count >= MIN_RIGHT_ROWS_PER_LEFT_ROW * self.left_row_count
+    }
+
     fn get_probe_seconds(&self) -> f64 {
         self.specification.probes.len() as f64 * SECONDS_PER_PROBE
     }
@@ -146,6 +159,14 @@ struct Unresolved {
     right: Relation,
 }
 
+/// Returns, for each output column, the left column that it copies.
+fn list_left_sources(specification: &AsofSpecification) -> Vec<Option<usize>> {
+    let get_source = |column: &OutputColumn| {
+        if let OutputColumn::Left { column_index } = *column { Some(column_index) } else { None }
+    };
+    specification.output_columns.iter().map(get_source).collect()
+}
+
 fn estimate_byte_count(plan: &Plan, row_count: f64) -> f64 {
     row_count * estimate_row_bytes(&plan.schema())
 }
@@ -156,36 +177,21 @@ fn create_exchange_properties(plan: &Plan) -> RequiredProperties {
 
 impl Distributor {
     pub fn distribute_asof_join(&mut self, node: &AsofJoinExec, required: RequiredProperties) -> Result<Relation> {
+        if let Some(relation) = self.join_chain_in_cells(node, required)? {
+            return Ok(relation);
+        }
         let (left, right) = (node.get_left(), node.get_right());
-        let (left_row_count, right_row_count) =
-            (self.estimator.estimate_row_count(left)?, self.estimator.estimate_row_count(right)?);
-        let is_left_larger = left_row_count >= right_row_count;
         let sources = [CellSource::detect(left)?, CellSource::detect(right)?];
         let scan_key_index =
             sources[1].as_ref().and_then(|source| choose_cell_key(&source.table, &node.get_specification().right_keys));
-        let specification = &Arc::new(AsofSpecification {
-            is_left_larger,
-            scan_key_index,
-            ..AsofSpecification::clone(node.get_specification())
-        });
-        let join = Join {
-            node,
-            specification,
-            left_row_count,
-            right_row_count,
-            key_count: self.estimator.estimate_distinct_count(&specification.right_keys, right)?,
-            seconds_per_left_row: specification.probes.len() as f64 * SECONDS_PER_PROBE + required.seconds_per_row,
-        };
+        let specification = &self.complete_specification(node, scan_key_index)?;
+        let preferred_keys = required.preferred_keys.map_to_input(&list_left_sources(specification));
+        let join = self.describe_asof_join(node, specification, RequiredProperties { preferred_keys, ..required })?;
         let left_byte_count = estimate_byte_count(left, join.left_row_count);
         let right_byte_count = estimate_byte_count(right, join.right_row_count);
         let task_count = self.choose_asof_task_count(&join, &sources, join.estimate_compute_seconds());
 
-        let [_, max_right_row_count] = self.estimator.estimate_row_range(right)?;
-        let max_right_byte_count = estimate_byte_count(right, max_right_row_count);
-        let broadcast_seconds = estimate_transfer_seconds(max_right_byte_count) * f64::from(task_count);
-        let is_right_small = max_right_byte_count <= MAX_TASK_INPUT_BYTES / 3.0
-            && broadcast_seconds <= join.left_row_count * join.seconds_per_left_row;
-        if task_count > 1 && is_right_small && node.get_history().is_none() {
+        if task_count > 1 && self.is_right_input_small(&join, task_count)? && node.get_history().is_none() {
             return self.broadcast_right_input(&join);
         }
         if task_count > 1
@@ -234,12 +240,59 @@ impl Distributor {
         {
             self.join_in_right_cells(&join, rows, &router)
         } else if specification.probes.len() == 1
-            && self.are_cells_cheaper(seconds, join.right_row_count, join.key_count, task_count, SAMPLING_STAGE_COUNT)
+            && self.are_cells_cheaper(
+                seconds,
+                estimate_key_share(join.right_row_count, join.key_count),
+                task_count,
+                SAMPLING_STAGE_COUNT,
+            )
         {
             self.join_in_sampled_cells(&join, rows, task_count)
         } else {
             self.resolve_rows(&join, rows, task_count)
         }
+    }
+
+    /// Returns the specification of `node` with the choices that depend on statistics.
+    fn complete_specification(
+        &mut self,
+        node: &AsofJoinExec,
+        scan_key_index: Option<usize>,
+    ) -> Result<Arc<AsofSpecification>> {
+        let is_left_larger = self.estimator.estimate_row_count(node.get_left())?
+            >= self.estimator.estimate_row_count(node.get_right())?;
+        Ok(Arc::new(AsofSpecification {
+            is_left_larger,
+            scan_key_index,
+            ..AsofSpecification::clone(node.get_specification())
+        }))
+    }
+
+    /// The preferred keys of `required` are columns of the left input.
+    fn describe_asof_join<'a>(
+        &mut self,
+        node: &'a AsofJoinExec,
+        specification: &'a Arc<AsofSpecification>,
+        required: RequiredProperties,
+    ) -> Result<Join<'a>> {
+        Ok(Join {
+            node,
+            specification,
+            left_row_count: self.estimator.estimate_row_count(node.get_left())?,
+            right_row_count: self.estimator.estimate_row_count(node.get_right())?,
+            key_count: self.estimator.estimate_distinct_count(&specification.right_keys, node.get_right())?,
+            seconds_per_left_row: specification.probes.len() as f64 * SECONDS_PER_PROBE + required.seconds_per_row,
+            preferred_keys: required.preferred_keys,
+        })
+    }
+
+    /// True if sending the right rows to `task_count` tasks takes less time than joining the left rows.
+    fn is_right_input_small(&mut self, join: &Join<'_>, task_count: u32) -> Result<bool> {
+        let [_, max_row_count] = self.estimator.estimate_row_range(join.node.get_right())?;
+        let max_byte_count = estimate_byte_count(join.node.get_right(), max_row_count);
+        let broadcast_seconds = estimate_transfer_seconds(max_byte_count) * f64::from(task_count);
+        Ok(max_byte_count <= MAX_TASK_INPUT_BYTES / 3.0
+            && broadcast_seconds <= join.left_row_count * join.seconds_per_left_row)
     }
 
     fn choose_asof_task_count(&self, join: &Join<'_>, sources: &[Option<CellSource>; 2], compute_seconds: f64) -> u32 {
@@ -298,15 +351,29 @@ impl Distributor {
         let periods = self.choose_periods(join, scan, &tree, &sizes);
         let mut relation = self.resolve_deferred_rows(join, cells, &sizes, periods)?;
 
-        let outside_rows = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?;
-        if outside_rows.as_ref().is_some_and(Vec::is_empty) {
-            relation.fragments[0].declare_cells(join.describe_placement(&left_router));
-        }
-        for rows in outside_rows.unwrap_or_default() {
-            let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);
-            relation.fragments.push(join.extend_left(rows, plan));
-        }
+        self.add_rows_outside_cells(&mut relation, left_scan, std::slice::from_ref(join), &left_router)?;
         Ok(relation)
+    }
+
+    /// Completes `relation`, the rows of the last of `joins`, if its cells have read `left_scan` in place.
+    fn add_rows_outside_cells(
+        &mut self,
+        relation: &mut Relation,
+        left_scan: Option<CellScan>,
+        joins: &[Join<'_>],
+        left_router: &RouteToCells,
+    ) -> Result<()> {
+        let Some(scan) = left_scan else { return Ok(()) };
+        let outside_rows = self.scan_rows_outside_cells(&scan)?;
+        if outside_rows.is_empty() {
+            relation.fragments[0].declare_cells(joins.last().and_then(|join| join.describe_placement(left_router)));
+        }
+        let append_nulls = |rows: Fragment, join: &Join<'_>| {
+            let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);
+            join.extend_left(rows, plan)
+        };
+        relation.fragments.extend(outside_rows.into_iter().map(|rows| joins.iter().fold(rows, append_nulls)));
+        Ok(())
     }
 
     /// Sends the left rows to the cells in which an operator has left the right rows. `router` describes those.
@@ -402,8 +469,8 @@ impl Distributor {
         }
         let is_deferred = rows.left.fragments[0].is_side_output;
         let [left, right] = self.partition_by_keys(join, rows, task_count)?;
-        // A key with many left rows and few right ones has nearly all of them deferred.
-        let left = if is_deferred { left.share_partitions()? } else { left };
+        let should_share = is_deferred && !join.should_keep_partitions(&join.specification.left_keys);
+        let left = if should_share { left.share_partitions()? } else { left };
         Ok(self.join_partitions(join, [left, right], JoinMode::Complete, None)?.into())
     }
 

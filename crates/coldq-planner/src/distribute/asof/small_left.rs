@@ -24,7 +24,7 @@ use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::ScanSource;
 
 /// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
-const MIN_REDUCTION_RATIO: f64 = 200.0;
+pub(super) const MIN_REDUCTION_RATIO: f64 = 200.0;
 const MAX_BROADCAST_LEFT_BYTES: f64 = 10e6;
 /// The first window is this many times the mean gap between a key's right rows. Most keys are far rarer than the mean.
 const FIRST_WINDOW_GAP_COUNT: f64 = 64.0;

@@ -340,6 +340,11 @@ impl CellScan {
     }
 }
 
+/// Returns the share of the most frequent of `key_count` keys in `row_count` rows.
+pub(crate) fn estimate_key_share(row_count: f64, key_count: f64) -> f64 {
+    if 100.0 * key_count <= row_count { FREQUENT_VALUE_FRACTION.max(1.0 / key_count) } else { 1.0 / key_count }
+}
+
 /// Returns the operator that divides rows which `router` has sent to their cells.
 pub(crate) fn divide_routed_cells(router: &RouteToCells, subtrees: &[CellTree]) -> SelectPiece {
     let subcells = subtrees.iter().map(|tree| Subcells { tree: tree.clone(), split_masks: Vec::new() }).collect();
@@ -393,7 +398,7 @@ impl Distributor {
             }
         };
         let row_count = self.estimator.estimate_row_count(&input.source.plan)?;
-        let fragment = Fragment::new(input.source.replace_scan(rows)?, tree.get_cell_count(), row_count);
+        let fragment = Fragment::new(input.source.create_cell_plan(rows)?, tree.get_cell_count(), row_count);
         let source_columns: Vec<_> = input.source.table.columns.iter().map(get_column_index).collect();
         let clustering = find_clustering(scan).and_then(|clustering| clustering.map_column(&source_columns));
         Ok(Fragment {
@@ -442,17 +447,9 @@ impl Distributor {
         Ok(rows)
     }
 
-    /// Returns true if cells that take `stage_count` more stages finish `seconds` of work sooner than hash partitions.
-    pub fn are_cells_cheaper(
-        &self,
-        seconds: f64,
-        row_count: f64,
-        key_count: f64,
-        task_count: u32,
-        stage_count: u32,
-    ) -> bool {
-        let key_share =
-            if 100.0 * key_count <= row_count { FREQUENT_VALUE_FRACTION.max(1.0 / key_count) } else { 1.0 / key_count };
+    /// Returns true if cells that take `stage_count` more stages finish `seconds` of work sooner than hash partitions, in
+    /// which one key has `key_share` of the rows.
+    pub fn are_cells_cheaper(&self, seconds: f64, key_share: f64, task_count: u32, stage_count: u32) -> bool {
         let largest_share = key_share + (1.0 - key_share) / f64::from(task_count);
         let stage_seconds = f64::from(stage_count) * self.cost_model.stage_latency_seconds;
         let cell_seconds = (1.0 + WORK_SHARE_PER_STAGE * f64::from(stage_count)) * seconds / f64::from(task_count);

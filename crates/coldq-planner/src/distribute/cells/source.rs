@@ -18,6 +18,7 @@ use crate::distribute::aggregate::find_raw_aggregate;
 use crate::distribute::join::Join;
 use crate::distribute::join_inputs::replicate_plan;
 use crate::distribute::lineage::list_child_values;
+use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::sort::find_window_sort;
 use crate::row_pipeline::{RowPipeline, ScanSource, project_columns, substitute_all, substitute_columns};
 use crate::statistics::CardinalityEstimator;
@@ -61,7 +62,10 @@ impl KeyedNode {
             if join.can_broadcast(1 - side)
                 && let Some(small_input) = replicate_plan(node.children()[1 - side])?
             {
-                let mut children = vec![small_input];
+                // Committed rows keep their estimates until `create_cell_plan`.
+                let committed_input =
+                    Some(node.children()[1 - side]).filter(|&input| SharedRows::find_in(input).is_some());
+                let mut children = vec![committed_input.cloned().unwrap_or(small_input)];
                 children.insert(side, Arc::clone(input));
                 let keyed = create_node(input, list_child_values(node, side), JOIN_PROBE_SECONDS_PER_ROW);
                 return Ok(Some(Self { node: join.create_plan(children, 1 - side)?, ..keyed }));
@@ -124,6 +128,15 @@ impl CellSource {
     /// Returns the plan with `rows` in place of its scan.
     pub fn replace_scan(&self, rows: Plan) -> Result<Plan> {
         replace_descendant(&self.plan, &self.base.0, project_columns(rows, &self.base.1, &self.base.0.schema())?)
+    }
+
+    /// Like [`Self::replace_scan`], but the result is a task's plan, not one to distribute.
+    pub fn create_cell_plan(&self, rows: Plan) -> Result<Plan> {
+        let read_broadcast = |node: Plan| match SharedRows::find_broadcast_plan(&node) {
+            Some(reader) => Ok(Transformed::new(reader, true, TreeNodeRecursion::Jump)),
+            None => Ok(Transformed::no(node)),
+        };
+        Ok(self.replace_scan(rows)?.transform_down(read_broadcast)?.data)
     }
 }
 

@@ -63,31 +63,41 @@ pub(crate) struct FilteredInput {
     pub time_layout: Option<TimeLayout>,
 }
 
+fn list_filterable_sides(join: &Join<'_>) -> Vec<usize> {
+    // A rewrite of a filtered join passes here again.
+    let is_filtered = join.node.children().into_iter().any(|child| SharedRows::find_in(child).is_some());
+    let can_filter = |&side: &usize| join.columns.drops_unmatched_rows(side) && !join.matches_nulls() && !is_filtered;
+    [LEFT, RIGHT].into_iter().filter(can_filter).collect()
+}
+
 impl Distributor {
-    /// Returns a join with the rows of `node`, in which one input may be committed and prune the other.
-    pub fn filter_join_input(&mut self, node: &Plan) -> Result<Plan> {
-        let (join, mut children) = (Join::try_new(node)?, node.children().into_iter().cloned().collect_vec());
-        // A rewrite of a filtered join passes here again.
-        let is_filtered = children.iter().any(|child| SharedRows::find_in(child).is_some());
-        let mut candidates = Vec::new();
-        let can_filter =
-            |&side: &usize| join.columns.drops_unmatched_rows(side) && !join.matches_nulls() && !is_filtered;
-        let sides = [LEFT, RIGHT].into_iter().filter(can_filter);
-        for side in sides.clone() {
-            let mut conditions = list_match_conditions(&join, side);
+    /// Returns true if one input of the join `node` is worth committing to prune the other.
+    pub fn has_pruning_input(&mut self, node: &Plan) -> Result<bool> {
+        Ok(self.choose_join_filter(&Join::try_new(node)?)?.is_some())
+    }
+
+    /// Returns the side whose filter saves the most, with its condition and its marked plan.
+    fn choose_join_filter(&mut self, join: &Join<'_>) -> Result<Option<(usize, MatchCondition, FilteredInput)>> {
+        let (children, mut candidates) = (join.node.children(), Vec::new());
+        for side in list_filterable_sides(join) {
+            let mut conditions = list_match_conditions(join, side);
             // The union of many half-infinite ranges covers nearly all times.
-            if self.estimator.estimate_row_count(&children[1 - side])? <= 1.0 {
-                conditions.extend(list_one_sided_conditions(&join, side));
+            if self.estimator.estimate_row_count(children[1 - side])? <= 1.0 {
+                conditions.extend(list_one_sided_conditions(join, side));
             }
             for condition in conditions {
-                let filtered = self.mark_scans(&children[side], &children[1 - side], &condition, f64::INFINITY)?;
+                let filtered = self.mark_scans(children[side], children[1 - side], &condition, f64::INFINITY)?;
                 candidates.extend(filtered.map(|filtered| (side, condition, filtered)));
             }
         }
-        let best =
-            candidates.into_iter().rev().max_by(|left, right| left.2.saved_seconds.total_cmp(&right.2.saved_seconds));
-        let Some((side, condition, filtered)) = best else {
-            for side in sides {
+        Ok(candidates.into_iter().rev().max_by(|left, right| left.2.saved_seconds.total_cmp(&right.2.saved_seconds)))
+    }
+
+    /// Returns a join with the rows of `node`, in which one input may be committed and prune the other.
+    pub fn filter_join_input(&mut self, node: &Plan) -> Result<Plan> {
+        let (join, mut children) = (Join::try_new(node)?, node.children().into_iter().cloned().collect_vec());
+        let Some((side, condition, filtered)) = self.choose_join_filter(&join)? else {
+            for side in list_filterable_sides(&join) {
                 let conditions = list_match_conditions(&join, side);
                 if let Some(input) = self.filter_by_key_source(&children[side], &children[1 - side], &conditions)? {
                     children[side] = input;

@@ -197,12 +197,9 @@ impl Distributor {
 
         let seconds_per_row = estimate_seconds_per_row(windows.functions.len());
         let task_count = self.cost_model.choose_consumer_count(side.byte_count, side.row_count * seconds_per_row);
-        let side = self.partition_by_hash(
-            side.into(),
-            windows.keys,
-            task_count.min(windows.key_count as u32).max(1),
-            KEEP_ROWS,
-        )?;
+        let side = Relation::from(side);
+        let task_count = self.choose_elastic_width(task_count, &[&side]).min(windows.key_count as u32).max(1);
+        let side = self.partition_by_hash(side, windows.keys, task_count, KEEP_ROWS)?;
         let plan = recompute_deferred_rows(windows, Arc::clone(&side.plan), input_column_count)?;
         Ok(Relation { fragments: vec![finish_rows(cells, 0)?, side.extend_in_place(plan, 0.5, seconds_per_row)] })
     }

@@ -127,7 +127,7 @@ fn scan_read_cells(scan: &CellScan, router: &RouteToCells, read_cells: &[BTreeSe
         }
     };
     let assignments = read_cells.iter().enumerate().map(create_assignment).collect();
-    scan.source.replace_scan(Arc::new(table.with_task_assignments(assignments)))
+    scan.source.create_cell_plan(Arc::new(table.with_task_assignments(assignments)))
 }
 
 impl Distributor {

@@ -3,6 +3,7 @@
 mod across_cells;
 mod long_frames;
 mod overlap;
+mod small_inputs;
 mod summary;
 mod superseded_rows;
 mod top_rows;
@@ -28,11 +29,12 @@ use crate::cost::{estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cell_aggregate::Groups;
 use crate::distribute::cells::{
     CellScan, CellSource, MAX_ROWS_PER_GROUP, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key,
-    replace_descendant,
+    estimate_key_share, replace_descendant,
 };
 use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::preferred_keys::PreferredKeys;
 use crate::distribute::relation::{Fragment, Relation, list_sort_columns};
-use crate::distribute::sort::add_required_sorts;
+use crate::distribute::sort::{add_required_sorts, find_window_sort};
 use crate::distribute::{Distributor, RequiredProperties};
 
 /// Cells exchange a few rows for each partition that they divide, so partitions must have many more rows than that.
@@ -52,6 +54,8 @@ struct Window<'a> {
     seconds_per_row: f64,
     cell_windows: Option<CellWindows<'a>>,
     totals: Option<Totals<'a>>,
+    /// Those of the node's parent.
+    preferred_keys: PreferredKeys,
 }
 
 impl Distributor {
@@ -61,6 +65,13 @@ impl Distributor {
             && let Some(relation) = self.join_scanned_totals(totals, required)?
         {
             return Ok(relation);
+        }
+        if window.cell_windows.is_some()
+            && let Some(sort) = find_window_sort(node)
+            && let Some(input) = self.broadcast_small_inputs(sort.input(), window.seconds_per_row)?
+        {
+            let sort = replace_children(node.children()[0], vec![input])?;
+            return self.distribute_window(&replace_children(node, vec![sort])?, required);
         }
         if let Some(relation) = self.scan_whole_partitions(&window)? {
             return Ok(relation);
@@ -87,6 +98,7 @@ impl Distributor {
             seconds_per_row: own_seconds_per_row + required.seconds_per_row,
             cell_windows: CellWindows::classify(node, windows, key_count),
             totals: Totals::detect(node, windows, key_count),
+            preferred_keys: required.preferred_keys,
         })
     }
 
@@ -123,16 +135,27 @@ impl Distributor {
             return self.run_in_one_task(node);
         }
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&child.schema()));
-        let mut relation = self.distribute(child, RequiredProperties::unordered(transfer_seconds))?;
+        let preferred_keys = self.choose_preferred_keys(keys, window.preferred_keys, child)?;
+        let required = RequiredProperties { preferred_keys, ..RequiredProperties::unordered(transfer_seconds) };
+        let mut relation = self.distribute(child, required)?;
         let row_count = relation.get_row_count();
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), row_count * seconds_per_row);
         let is_partitioned =
             relation.is_partitioned_by(&get_column_indices(keys)) && 4 * relation.get_task_count() >= task_count;
         let seconds = row_count * (seconds_per_row + transfer_seconds);
+        let max_partition_row_count = match KeepTopRows::find_in(skip_sort(child)) {
+            Some(operator) => operator.rank_limit as f64 * f64::from(relation.get_task_count()),
+            None => self.estimator.estimate_max_rows_per_key(keys, child)?,
+        };
+        let key_share = estimate_key_share(row_count, key_count);
+        let bounded_share = key_share.min(max_partition_row_count / row_count.max(1.0));
+        // Rows that stay in their cells also save the exchange, so that choice ignores the bound.
         let [should_keep_cells, should_join_totals, should_sample] =
-            [1, TOTALS_STAGE_COUNT, SAMPLING_STAGE_COUNT].map(|stage_count| {
-                !is_partitioned && self.are_cells_cheaper(seconds, row_count, key_count, task_count, stage_count)
-            });
+            [(1, key_share), (TOTALS_STAGE_COUNT, bounded_share), (SAMPLING_STAGE_COUNT, bounded_share)].map(
+                |(stage_count, key_share)| {
+                    !is_partitioned && self.are_cells_cheaper(seconds, key_share, task_count, stage_count)
+                },
+            );
         if let Some(totals) = window.totals.as_ref().filter(|_| should_join_totals)
             && totals.can_broadcast(row_count, relation.get_task_count())
         {

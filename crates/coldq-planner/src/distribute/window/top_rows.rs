@@ -162,8 +162,13 @@ impl Distributor {
     pub fn distribute_top_rows(&mut self, node: &Plan, operator: &KeepTopRows) -> Result<Relation> {
         let child = node.children()[0];
         let top_row_count = self.estimator.estimate_distinct_count(&operator.keys, child)? * operator.rank_limit as f64;
+        let key_columns = get_column_indices(&operator.keys);
         self.distribute(child, RequiredProperties::unordered(AGGREGATE_SECONDS_PER_ROW))?.map_fragments(|fragment| {
-            let row_fraction = (top_row_count * f64::from(fragment.task_count) / fragment.row_count.max(1.0)).min(1.0);
+            let task_count = f64::from(fragment.task_count);
+            let clustering = fragment.clustering.filter(|clustering| key_columns.contains(&clustering.column_index));
+            let copy_count = clustering.map_or(task_count, |clustering| task_count.min(clustering.run_count as f64));
+            let row_count = top_row_count * copy_count + task_count * operator.rank_limit as f64;
+            let row_fraction = (row_count / fragment.row_count.max(1.0)).min(1.0);
             let plan = replace_children(node, vec![Arc::clone(&fragment.plan)])?;
             Ok(fragment.extend_in_place(plan, row_fraction, AGGREGATE_SECONDS_PER_ROW))
         })

@@ -114,6 +114,12 @@ impl<'a> Totals<'a> {
                 && self.key_count * estimate_row_bytes(&self.node.schema()) <= MAX_TASK_INPUT_BYTES / 3.0)
     }
 
+    /// Returns the window node's columns for `rows`, which have those of its input.
+    pub fn join_groups(&self, rows: Plan, groups: &Plan) -> Result<Plan> {
+        let join = join_groups(rows, self.keys, groups)?;
+        project_columns(Arc::clone(&join), &list_columns(&join.schema()), &self.node.schema())
+    }
+
     /// `columns` has, for each input column that the window reads, its expression on `rows`.
     fn create_aggregate(&self, rows: Plan, columns: &[Expression]) -> Result<Plan> {
         let lower_call = |call: &AggregateCall| {
@@ -147,6 +153,18 @@ impl Distributor {
         totals: &Totals<'_>,
         required: RequiredProperties,
     ) -> Result<Option<Relation>> {
+        let Some(groups) = self.aggregate_second_scan(totals, required)? else { return Ok(None) };
+        let required = RequiredProperties::unordered(JOIN_PROBE_SECONDS_PER_ROW + required.seconds_per_row);
+        let relation = self.distribute(totals.node.children()[0], required)?;
+        self.join_totals(totals, relation, &groups).map(Some)
+    }
+
+    /// Returns the plan of the groups, if they can be computed from a second scan of a table and are few.
+    pub(super) fn aggregate_second_scan(
+        &mut self,
+        totals: &Totals<'_>,
+        required: RequiredProperties,
+    ) -> Result<Option<Plan>> {
         let child = totals.node.children()[0];
         let mut columns = list_columns(&child.schema());
         let indices = totals.iterate_expressions().flat_map(collect_columns).map(|column| column.index());
@@ -164,8 +182,7 @@ impl Distributor {
             false => project_columns(Arc::clone(&plan), &values, &create_schema(&values, &plan.schema())?)?,
         };
         std::iter::zip(indices, list_columns(&rows.schema())).for_each(|(index, column)| columns[index] = column);
-        let relation = self.distribute(child, RequiredProperties::unordered(seconds_per_row))?;
-        self.join_totals(totals, relation, &totals.create_aggregate(rows, &columns)?).map(Some)
+        totals.create_aggregate(rows, &columns).map(Some)
     }
 
     /// Commits `relation`, the window's input, and reads it once for the groups and once to join them.
@@ -184,8 +201,7 @@ impl Distributor {
         let groups = self.distribute(aggregate, RequiredProperties::unordered(0.0))?;
         let groups = self.broadcast(groups, relation.get_task_count())?;
         relation.map_fragments(|rows| {
-            let join = join_groups(Arc::clone(&rows.plan), totals.keys, &groups)?;
-            let plan = project_columns(Arc::clone(&join), &list_columns(&join.schema()), &totals.node.schema())?;
+            let plan = totals.join_groups(Arc::clone(&rows.plan), &groups)?;
             Ok(rows.extend_in_place(plan, 1.0, JOIN_PROBE_SECONDS_PER_ROW))
         })
     }
