@@ -35,6 +35,7 @@ Each note records one design decision: the problem, the options that were tried,
 ## SQL and planning
 
 - [A binder of our own instead of DataFusion's SQL planner](sql-binder.md)
+- [One grammar for statements, and error kinds](one-statement-grammar.md)
 - [One planner and one cost model](one-planner.md)
 - [Cutting a plan into stages](plan-distribution.md)
 - [Copied expressions and plans](copied-expressions.md)
@@ -103,6 +104,7 @@ Each note records one design decision: the problem, the options that were tried,
 
 - [What an analyst hands to the clients](analyst-interfaces.md)
 - [Deadlines, snapshots and credentials in the client](client-limits.md)
+- [JDBC without the driver](jdbc-without-the-driver.md)
 - [Delivering results](result-delivery.md)
 - [Ibis, SQLAlchemy and Flight SQL](connectors.md)
 
@@ -121,6 +123,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Worker spawning: vfork from four threads](worker-spawning.md)
 - [Conformance: telling a deviation from noise](conformance-measurement.md)
 - [Tick generator: every row is a function of its coordinates](tick-generator.md)
+- [One page encoder](page-encoder.md)
 
 ## Building and testing
 
