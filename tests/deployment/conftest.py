@@ -4,7 +4,8 @@ import ssl
 import subprocess
 
 import pytest
-from client.conftest import endless_sql, package_path, samples, tables  # noqa: F401
+
+from tests.support.client_fixtures import endless_sql, package_path, samples, tables  # noqa: F401
 
 
 @pytest.fixture

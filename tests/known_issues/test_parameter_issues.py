@@ -4,9 +4,9 @@ import subprocess
 import sys
 
 import pytest
-from client.conftest import package_path  # noqa: F401
 
 from harness.process import build_environment
+from tests.support.client_fixtures import package_path  # noqa: F401
 
 SCRIPT = """import coldq, pandas, pyarrow as pa
 map_type = pa.map_(pa.string(), pa.struct({{"b": pa.int64()}}))

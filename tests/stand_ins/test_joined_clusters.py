@@ -10,12 +10,12 @@ from random import Random
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError, ReadTimeoutError
-from client.conftest import package_path  # noqa: F401
 
 from harness.cloud import Cloud, create_boto3_client, start_cloud
 from harness.launcher import list_nodes
 from harness.nodes import get_node_address, kill_node
 from harness.process import build_environment, get_binary_path, start_server, wait_until
+from tests.support.client_fixtures import package_path  # noqa: F401
 from tests.support.network_links import start_link
 
 BASE_PORT = 9400
