@@ -49,6 +49,7 @@ def run_command(options: Namespace) -> bool:
             print(f"loading the {layout} layout", flush=True)
             generate_objects(workload, cloud, layout)
             for client in clients:
+                install_worker(cloud_directory, client.binary_path)
                 workload.add_tables(client, layout)
         draw = suite.draw_queries if options.analysts == 1 else suite.draw_analyst_queries
         for round_index, client in product(range(options.runs), clients):

@@ -38,8 +38,12 @@ def load_ticks(machine: ClusterMachine) -> None:
 
 
 def index_ticks(machine: ClusterMachine) -> None:
-    if machine.is_client:
-        for binary_path, layout in product(machine.options.binaries, machine.options.layouts):
+    """Several binaries need every machine, because each one's own workers read the footers."""
+    options = machine.options
+    for binary_index, binary_path in enumerate(options.binaries):
+        if len(options.binaries) > 1:
+            machine.switch_workers(binary_path, f"index-{binary_index}")
+        for layout in options.layouts if machine.is_client else []:
             start = time.monotonic()
             machine.workload.add_tables(replace(machine.cloud, binary_path=binary_path), layout)
             print(f"{binary_path} indexed the {layout} layout in {time.monotonic() - start:.1f} s", flush=True)
