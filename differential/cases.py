@@ -8,6 +8,7 @@ from random import Random
 import duckdb
 import pyarrow as pa
 
+from differential.clock_times import ClockTimeGenerator
 from differential.constant_lists import ConstantListGenerator
 from differential.layouts import draw_layout, write_table
 from differential.queries import QueryGenerator
@@ -27,6 +28,8 @@ DIVIDED_CASE_INTERVAL = 4
 FIRST_REWRITE_CASE = 10**9
 # Cases from this number on have the shapes of constant_lists.py instead.
 FIRST_CONSTANT_LIST_CASE = 9 * 10**9
+# Cases from this number on have the shapes of clock_times.py instead.
+FIRST_CLOCK_TIME_CASE = 20 * 10**9
 # In one of this many cases, at most three tasks run at once. A fourth of those are divided too.
 WAVE_CASE_INTERVAL = 5
 # As many others get tasks of at most 8 kB of scan or 320 rows, and so more tasks than workers.
@@ -162,7 +165,7 @@ class RandomDataset:
         self.reference.connection.execute("SET TimeZone = ?", [time_zone])
         generator_class = QueryGenerator if number < FIRST_REWRITE_CASE else RewriteGenerator
         if number >= FIRST_CONSTANT_LIST_CASE:
-            generator_class = ConstantListGenerator
+            generator_class = ConstantListGenerator if number < FIRST_CLOCK_TIME_CASE else ClockTimeGenerator
         while True:
             generator = generator_class(random, self._domain, self._row_counts)
             sql = generator.draw_statement()

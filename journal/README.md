@@ -57,6 +57,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Deferred ASOF rows, and the first look-back](asof-skew-and-look-back.md)
 - [Sorting for windows, and more functions in cells](window-sort.md)
 - [Running window states, and frames longer than a cell](running-window-states.md)
+- [Windows in batches, and three attempts that failed](window-batches.md)
 - [Any ASOF condition and any `EXCLUDE` frame](general-conditions-and-frames.md)
 - [Hash joins](hash-join.md)
 - [Aggregates, hash joins and sorts on word-encoded keys](word-keys.md)
@@ -73,6 +74,7 @@ Each note records one design decision: the problem, the options that were tried,
 ## Scans
 
 - [Pruning and fetching](scan-requests.md)
+- [Filters on clock times, and buckets without their timestamps](clock-times.md)
 - [Decoding Parquet](scan-decoding.md)
 - [Reading CSV files on workers](csv-scans.md)
 - [The prefetch window](prefetch-window.md)

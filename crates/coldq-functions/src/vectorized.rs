@@ -32,6 +32,33 @@ fn run_loop<I: Copy, O>(values: &[I], operation: impl Fn(I) -> (O, bool)) -> (Ve
     (results, are_all_true)
 }
 
+/// Applies `operation` to each pair of values, where a single value is paired with all others. Also returns whether any
+/// of the flags that it gave is true.
+pub fn map_pairs<L: Copy, R: Copy, O>(
+    left: &[L],
+    right: &[R],
+    operation: impl Fn(L, R) -> (O, bool),
+) -> (Vec<O>, bool) {
+    match (left, right) {
+        (&[left], _) => collect_results(right.iter().map(|&right| operation(left, right))),
+        (_, &[right]) => collect_results(left.iter().map(|&left| operation(left, right))),
+        _ => collect_results(left.iter().zip(right).map(|(&left, &right)| operation(left, right))),
+    }
+}
+
+/// Unlike `collect` with a captured flag, this keeps the flag in a register, so that the loop can be vectorized.
+#[inline(always)]
+fn collect_results<O>(results: impl ExactSizeIterator<Item = (O, bool)>) -> (Vec<O>, bool) {
+    let (mut values, mut count, mut is_any_true) = (Vec::with_capacity(results.len()), 0, false);
+    for (slot, (value, flag)) in values.spare_capacity_mut().iter_mut().zip(results) {
+        slot.write(value);
+        (count, is_any_true) = (count + 1, is_any_true | flag);
+    }
+    // SAFETY: the loop has written `count` values.
+    unsafe { values.set_len(count) };
+    (values, is_any_true)
+}
+
 /// Starts to load `value` into the cache.
 #[inline(always)]
 pub fn prefetch_value<T>(value: &T) {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use coldq_fragment::BatchStream;
-use datafusion::arrow::array::{ArrayRef, AsArray, GenericByteViewArray, RecordBatch, RecordBatchOptions};
-use datafusion::arrow::buffer::Buffer;
-use datafusion::arrow::compute::{BatchCoalescer, concat};
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, BooleanArray, GenericByteViewArray, RecordBatch, RecordBatchOptions,
+};
+use datafusion::arrow::buffer::{BooleanBuffer, Buffer};
+use datafusion::arrow::compute::{BatchCoalescer, concat, filter_record_batch};
 use datafusion::arrow::datatypes::{ByteViewType, DataType, SchemaRef};
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,6 +17,8 @@ use crate::get_slice_memory_size;
 /// Operators copy a batch several times outside the memory pool, so one with long values has fewer rows.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 const MAX_COALESCED_BYTES: usize = 1 << 20;
+/// A batch costs later operators about as much as copying this many rows.
+const MIN_SLICED_RUN_LENGTH: usize = if cfg!(test) { 4 } else { 2048 };
 
 /// Returns the rows of a batch, at most `batch_size`, if `row_count` rows have `byte_count` bytes.
 pub(crate) fn limit_batch_size(batch_size: usize, row_count: usize, byte_count: usize) -> usize {
@@ -68,6 +72,16 @@ impl Coalescer {
 pub(crate) fn split_into_batches(rows: RecordBatch, batch_size: usize) -> BatchStream {
     let offsets = (0..rows.num_rows()).step_by(batch_size);
     stream::iter(offsets.map(move |offset| Ok(rows.slice(offset, batch_size.min(rows.num_rows() - offset))))).boxed()
+}
+
+/// Returns the rows of `batch` that `mask` selects. If those are most rows, in a few runs, they are not copied.
+pub(crate) fn select_rows(batch: &RecordBatch, mask: BooleanBuffer) -> Result<Vec<RecordBatch>> {
+    let (row_count, max_run_count) = (mask.count_set_bits(), mask.len() / MIN_SLICED_RUN_LENGTH);
+    // A slice keeps the whole batch alive, but an operator that buffers it reserves only the slice's size.
+    if 8 * row_count >= 7 * mask.len() && mask.set_slices().nth(max_run_count).is_none() {
+        return Ok(mask.set_slices().map(|(start, end)| batch.slice(start, end - start)).collect());
+    }
+    Ok(vec![filter_record_batch(batch, &BooleanArray::new(mask, None))?])
 }
 
 /// Merges small batches, in order. Those of at least a quarter of `batch_size` rows are not copied.

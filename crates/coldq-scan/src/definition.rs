@@ -75,6 +75,9 @@ pub(crate) struct ScanDefinition {
     /// If set, a task may omit all rows but these. The key reads `columns`, and the codec serializes it.
     #[serde(skip)]
     pub top_rows: Option<TopRows>,
+    /// If set, the output is read only by these expressions, which may let a constant stand for a row group's times.
+    #[serde(skip)]
+    pub only_readers: Option<Vec<Expression>>,
     /// Each task may stop after this many rows.
     pub limit: Option<usize>,
     /// The codec sets it for each task.

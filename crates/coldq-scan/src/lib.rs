@@ -5,6 +5,7 @@
 
 mod codec;
 mod computed_bounds;
+mod cyclic_ranges;
 mod decode;
 mod definition;
 mod estimates;
@@ -21,6 +22,7 @@ mod read;
 mod runtime_filter;
 mod sort_advice;
 mod split;
+mod time_buckets;
 mod top_rows;
 mod virtual_columns;
 

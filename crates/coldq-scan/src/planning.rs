@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use crate::definition::{ConjunctSet, ScanDefinition};
 use crate::pruning::prune_by_later_conjuncts;
 use crate::split::RowGroupLocation;
+use crate::time_buckets::list_second_ranges;
 use crate::virtual_columns::{describe_manifests, describe_virtual_column};
 use crate::{ParquetTable, ScanFile, Split, convert_error};
 
@@ -92,7 +93,7 @@ impl SplitSet {
         Ok(Self { splits, containers })
     }
 
-    /// Copies the chunk locations of `containers` into the splits that are row groups.
+    /// Copies the chunk locations and time ranges of `containers` into the splits that are row groups.
     pub fn attach_chunk_locations(&mut self) {
         let columns = &self.containers.columns;
         let is_attached =
@@ -101,13 +102,16 @@ impl SplitSet {
             return;
         }
         let buffers = columns.iter().map(|column| Bytes::from(column.chunks.values().to_vec())).collect_vec();
+        let second_ranges = list_second_ranges(&self.containers);
         for split in &mut self.splits {
             let Some(row_group) = &mut split.row_group else { continue };
             let cut_chunks = |(column, buffer): (&ColumnStatistics, &Bytes)| {
                 let offsets = &column.chunks.value_offsets()[split.bounds_index..];
                 buffer.slice(offsets[0] as usize..offsets[1] as usize)
             };
-            Arc::make_mut(row_group).chunks = columns.iter().zip(&buffers).map(cut_chunks).collect();
+            let row_group = Arc::make_mut(row_group);
+            row_group.chunks = columns.iter().zip(&buffers).map(cut_chunks).collect();
+            row_group.seconds = second_ranges[split.bounds_index];
         }
     }
 
@@ -322,8 +326,9 @@ fn create_splits(contents: ManifestContents, granularity: Granularity, mut first
         });
         let mut first_row = 0;
         for &row_count in &containers.row_counts[splits.len()..splits.len() + split_count] {
-            let locate_row_group =
-                || Arc::new(RowGroupLocation { rows: first_row..first_row + row_count, chunks: Vec::new() });
+            let locate_row_group = || {
+                Arc::new(RowGroupLocation { rows: first_row..first_row + row_count, chunks: Vec::new(), seconds: None })
+            };
             splits.push(Split {
                 file: Arc::clone(&file),
                 first_row,

@@ -163,6 +163,7 @@ impl TableProvider for ParquetTable {
             conjuncts: Vec::new(),
             join_keys: Vec::new(),
             top_rows: None,
+            only_readers: None,
             limit,
             request_budget: Arc::default(),
             sort_hint: self.record.sort_hint.iter().map(|&index| self.columns[index].name.clone()).collect(),

@@ -28,6 +28,7 @@ use datafusion::physical_expr_common::datum::apply_cmp;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use itertools::Itertools;
 
+use crate::cyclic_ranges::keep_bounds_within_period;
 use crate::definition::{Conjunct, ConjunctSet};
 use crate::join_filter::JoinFilter;
 use crate::join_keys::search_near;
@@ -65,10 +66,10 @@ pub(crate) fn prune_by_later_conjuncts(
 }
 
 /// Each field has one bit for each container.
-struct Outcomes {
-    may_be_true: BooleanBuffer,
-    may_be_false: BooleanBuffer,
-    may_be_null: BooleanBuffer,
+pub(crate) struct Outcomes {
+    pub may_be_true: BooleanBuffer,
+    pub may_be_false: BooleanBuffer,
+    pub may_be_null: BooleanBuffer,
 }
 
 impl Outcomes {
@@ -123,7 +124,7 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    fn evaluate_predicate(&self, expression: &Expression) -> Outcomes {
+    pub fn evaluate_predicate(&self, expression: &Expression) -> Outcomes {
         self.apply_rule(expression).unwrap_or_else(|| {
             self.evaluate_on_constants(expression).unwrap_or_else(|| Outcomes {
                 may_be_true: self.fill_bits(true),
@@ -274,7 +275,7 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    /// Handles a literal, a column, and concatenations, local times and nondecreasing functions of those.
+    /// Handles a literal, a column, and concatenations, local times, date parts and nondecreasing functions of those.
     pub fn compute_ranges(&self, expression: &Expression) -> Option<ValueRanges> {
         if let Some(value) = get_literal(expression) {
             return Some(self.create_literal_range(value));
@@ -290,9 +291,10 @@ impl<'a> Evaluator<'a> {
         let children = expression.children();
         let argument_index = children.iter().positions(|child| get_literal(child).is_none()).exactly_one().ok()?;
         let argument = self.compute_ranges(children[argument_index])?;
-        if !is_nondecreasing(expression, argument_index, &argument.minimums.data_type()) {
-            return None;
-        }
+        let argument = match is_nondecreasing(expression, argument_index, &argument.minimums.data_type()) {
+            true => argument,
+            false => keep_bounds_within_period(expression, argument)?,
+        };
         let mut arguments = children.into_iter().cloned().collect_vec();
         arguments[argument_index] = Arc::new(Column::new("", 0));
         let function = Arc::clone(expression).with_new_children(arguments).ok()?;

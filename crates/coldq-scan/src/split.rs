@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::definition::ConjunctSet;
 use crate::read::get_prefix;
+use crate::time_buckets::SecondRange;
 use crate::top_rows::EncodedKey;
 
 /// A cut inside a split costs a page index request or a second fetch of its column chunks. So a task's boundary moves
@@ -51,6 +52,7 @@ pub(crate) struct RowGroupLocation {
     pub rows: Range<u64>,
     /// For each column of the scan, a postcard `Vec<ChunkLocation>`.
     pub chunks: Vec<Bytes>,
+    pub seconds: Option<SecondRange>,
 }
 
 /// Consecutive rows of one file: a row group, a whole file, or a part of either.

@@ -43,7 +43,7 @@ impl ColumnStatistics {
         }
     }
 
-    pub(crate) fn create_unknown(data_type: &DataType, container_count: usize) -> Self {
+    pub fn create_unknown(data_type: &DataType, container_count: usize) -> Self {
         let types = [data_type, data_type, &DataType::UInt64, &DataType::UInt64, &DataType::Binary];
         Self::from_arrays(&types.map(|data_type| new_null_array(data_type, container_count)))
     }

@@ -19,6 +19,7 @@ use itertools::Itertools;
 
 use super::Evaluate;
 use super::divisor::Divisor;
+use crate::vectorized::map_pairs;
 use crate::{DistinctRows, map_values};
 
 pub struct Arguments<'a> {
@@ -155,17 +156,7 @@ impl<'a> Arguments<'a> {
         let right = view_primitive::<R>(&self.values[1].to_array(1)?)?;
         let nulls = self.combine_nulls([&left as &dyn Array, &right]);
         let (left, right): (&[L::Native], &[R::Native]) = (left.values(), right.values());
-        let mut has_failure = false;
-        let mut apply = |left, right| {
-            let (result, is_failure) = operation(left, right);
-            has_failure |= is_failure;
-            result
-        };
-        let results: Vec<O::Native> = match (left, right) {
-            (&[left], _) => right.iter().map(|&right| apply(left, right)).collect(),
-            (_, &[right]) => left.iter().map(|&left| apply(left, right)).collect(),
-            _ => left.iter().zip(right).map(|(&left, &right)| apply(left, right)).collect(),
-        };
+        let (results, has_failure) = map_pairs(left, right, &operation);
         if has_failure {
             for row in (0..self.row_count).filter(|&row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))) {
                 let (left, right) = (left[row % left.len()], right[row % right.len()]);

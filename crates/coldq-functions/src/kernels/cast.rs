@@ -80,8 +80,14 @@ impl Conversion {
             (Utf8View, _) => self.parse_strings(array, target)?,
             (Boolean, DataType::Int32) => {
                 let flags = array.as_boolean().values();
-                let integers = (0..flags.len()).map(|index| i32::from(flags.value(index))).collect();
-                Arc::new(PrimitiveArray::<Int32Type>::new(integers, array.nulls().cloned()))
+                let mut integers = Vec::with_capacity(flags.len() + 64);
+                for byte in flags.bit_chunks().iter_padded().flat_map(u64::to_le_bytes) {
+                    integers.extend_from_slice(
+                        &[1, 2, 4, 8, 16, 32, 64, 128].map(|bit| i32::from(i32::from(byte) & bit != 0)),
+                    );
+                }
+                integers.truncate(flags.len());
+                Arc::new(PrimitiveArray::<Int32Type>::new(integers.into(), array.nulls().cloned()))
             }
             (Boolean, Decimal128(..)) => self.convert_or_null(&cast(array, &DataType::Int8)?, target)?,
             (Boolean, _) if target.is_numeric() => cast(array, target)?,

@@ -11,6 +11,8 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::filter::batch_filter;
 use futures::StreamExt;
 
+use crate::expressions::specialize_comparisons;
+
 /// A filter with one predicate for each task. A decoded node has only its own task's.
 #[derive(Debug, Clone)]
 pub struct SelectCell(pub Arc<[Expression]>);
@@ -23,7 +25,7 @@ impl Operator for SelectCell {
     }
 
     fn execute(&self, children: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
-        let predicate = Arc::clone(&self.0[0]);
+        let predicate = specialize_comparisons(Arc::clone(&self.0[0]), &children[0].schema())?;
         Ok(children[0].execute(0, context)?.map(move |batch| batch_filter(&batch?, &predicate)).boxed())
     }
 

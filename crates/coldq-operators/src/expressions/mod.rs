@@ -14,11 +14,14 @@ use coldq_fragment::{Expression, evaluate_to_array};
 use coldq_functions::DistinctRows;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::{Column, LikeExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, LikeExpr, Literal};
+
+use crate::key_table::is_constant;
 
 type Evaluate = fn(&Expression, &RecordBatch) -> Result<ArrayRef>;
 
@@ -42,6 +45,27 @@ pub(crate) fn specialize_expression(expression: Expression, schema: &Schema) -> 
         Ok(Transformed::yes(wrap_expression(node, evaluate)))
     };
     Ok(expression.transform_down(specialize_node)?.data)
+}
+
+/// Returns an expression with the values of `predicate`, in which a string comparison is evaluated once for a batch whose
+/// strings are all equal. That hides the comparison from any operator that inspects it.
+pub(crate) fn specialize_comparisons(predicate: Expression, schema: &Schema) -> Result<Expression> {
+    let specialize_node = |node: Expression| {
+        let is_string = |operand: &Expression| operand.data_type(schema).is_ok_and(|data_type| data_type.is_string());
+        let is_supported = node.downcast_ref::<BinaryExpr>().is_some_and(|binary| {
+            binary.left().is::<Column>() && binary.right().is::<Literal>() && is_string(binary.left())
+        });
+        Ok(if is_supported { Transformed::yes(wrap_expression(node, compare_strings)) } else { Transformed::no(node) })
+    };
+    Ok(predicate.transform_up(specialize_node)?.data)
+}
+
+fn compare_strings(comparison: &Expression, batch: &RecordBatch) -> Result<ArrayRef> {
+    if is_constant(&evaluate_to_array(comparison.children()[0], batch)?) {
+        let result = ScalarValue::try_from_array(&evaluate_to_array(comparison, &batch.slice(0, 1))?, 0)?;
+        return result.to_array_of_size(batch.num_rows());
+    }
+    evaluate_to_array(comparison, batch)
 }
 
 /// Undoes [`specialize_expression`] for the root of `expression`.
@@ -124,7 +148,7 @@ impl Hash for SpecializedExpression {
 #[cfg(test)]
 mod tests {
     use datafusion::arrow::array::{Int64Array, StringViewArray};
-    use datafusion::common::{DFSchema, ScalarValue};
+    use datafusion::common::DFSchema;
     use datafusion::prelude::{SessionContext, cast, col, lit, when};
 
     use super::*;

@@ -11,6 +11,7 @@ mod equality_filters;
 mod grouping_sets;
 mod groups;
 mod growth;
+mod input;
 mod partitions;
 mod state_buffer;
 #[cfg(test)]
@@ -66,7 +67,7 @@ pub(crate) fn is_supported(node: &Plan) -> bool {
 pub(crate) fn run_aggregate(node: Plan, context: Arc<TaskContext>) -> BatchStream {
     let batches = async move {
         let aggregate = node.downcast_ref::<AggregateExec>().expect("is_supported checked the type");
-        let mut input = aggregate.input().execute(0, Arc::clone(&context))?.boxed();
+        let mut input = input::specialize_input(aggregate)?.execute(0, Arc::clone(&context))?.boxed();
         let first_batch = loop {
             match input.try_next().await? {
                 Some(batch) if batch.num_rows() == 0 => {}

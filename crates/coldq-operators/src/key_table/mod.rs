@@ -47,7 +47,7 @@ pub(crate) struct KeyTable {
 }
 
 /// Returns true if all rows of `column` have equal bytes. Comparing them is faster than encoding them.
-fn is_constant(column: &ArrayRef) -> bool {
+pub(crate) fn is_constant(column: &ArrayRef) -> bool {
     let width = if *column.data_type() == DataType::Utf8View { Some(16) } else { column.data_type().primitive_width() };
     let Some(width) = width.filter(|_| column.null_count() == 0 && column.len() > 1) else { return false };
     let data = column.to_data();

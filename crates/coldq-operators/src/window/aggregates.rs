@@ -1,5 +1,6 @@
 //! Evaluates an aggregate over every frame of a chunk.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -65,6 +66,18 @@ fn reduce_incrementally(
     let Some(values) = arguments.first() else { return Ok(None) };
     let filtered_rows =
         filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
+    if let (name @ ("arg_min" | "arg_max" | "arg_min_null" | "arg_max_null"), [_, keys]) =
+        (aggregate.fun().name(), arguments)
+        && keys.data_type() == &DataType::Int64
+    {
+        let (is_max, value_nulls) =
+            (name.starts_with("arg_max"), values.logical_nulls().filter(|_| !name.ends_with("null")));
+        let nulls =
+            NullBuffer::union(NullBuffer::union(filtered_rows.as_ref(), keys.nulls()).as_ref(), value_nulls.as_ref());
+        let is_valid = |row_index: usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row_index));
+        let row_indices = find_least_rows(&encode_extreme_keys(keys, is_max)?, is_valid, is_max, frames);
+        return Ok(Some(take(values, &row_indices, None)?));
+    }
     let Some(function) = AggregateId::identify_function(aggregate.fun()) else { return Ok(None) };
     // The last argument of `collect` is a NULL that gives its type.
     let nulls = (arguments.iter().take(if function == AggregateId::Collect { 1 } else { arguments.len() }))
@@ -113,14 +126,22 @@ fn reduce_incrementally(
         }
         (extreme @ (AggregateId::Min | AggregateId::Max), _) if fits_in_i64(values.data_type()) => {
             let keys = encode_extreme_keys(values, extreme == AggregateId::Max)?;
-            let identity = (i64::MAX, NO_ROW);
-            let read_key = |row_index| if is_valid(row_index) { (keys[row_index], row_index as u32) } else { identity };
-            let row_indices =
-                reduce_frames(frames, identity, read_key, Ord::min).into_iter().map(|(_, row_index)| row_index);
-            take(values, &build_indices(row_indices.collect()), None)?
+            take(values, &find_least_rows(&keys, is_valid, false, frames), None)?
         }
         _ => return Ok(None),
     }))
+}
+
+/// Returns the valid row with the least key in each frame: of several the first, or if `prefers_last` the last.
+fn find_least_rows(keys: &[i64], is_valid: impl Fn(usize) -> bool, prefers_last: bool, frames: &Frames) -> UInt32Array {
+    // One integer is compared without a branch, unlike a pair. Applying `order_row` twice gives the row again.
+    let order_row = |row_index: u32| if prefers_last { (NO_ROW - 1).wrapping_sub(row_index) } else { row_index };
+    let pack_key = |key: i64, row_index: u32| i128::from(key) << 64 | i128::from(order_row(row_index));
+    let identity = pack_key(i64::MAX, NO_ROW);
+    let read_key = |row| if is_valid(row) { pack_key(keys[row], row as u32) } else { identity };
+    let select_least = |left: i128, right: i128| select_unpredictable(right < left, right, left);
+    let least_keys = reduce_frames(frames, identity, read_key, select_least);
+    build_indices(least_keys.into_iter().map(|key| order_row(key as u32)).collect())
 }
 
 fn compute_quantiles(

@@ -15,7 +15,7 @@ use coldq_fragment::{
 use datafusion::arrow::array::{
     Array, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, UInt32Array, UInt64Array,
 };
-use datafusion::arrow::compute::{filter_record_batch, take_record_batch};
+use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::{internal_datafusion_err, internal_err};
 use datafusion::error::Result;
@@ -29,10 +29,10 @@ use tokio::sync::Mutex;
 
 use super::call::{has_exclusion, parse_nth_value};
 use super::frames::get_bound_offset;
-use super::partitions::{Chunk, Division, PART_ROW_COUNT, Partitions, read_partitions};
+use super::partitions::{Chunk, Division, LargePartitions, PART_ROW_COUNT, Partitions, read_partitions};
 use super::{WindowCall, read_keyed_batches};
 use crate::batch_buffer::BatchBuffer;
-use crate::batches::split_into_batches;
+use crate::batches::{select_rows, split_into_batches};
 use crate::spill::get_memory_share;
 
 /// The sort and the window operator below hold the same rows.
@@ -176,7 +176,7 @@ impl SplitBoundaryRows {
         &self,
         Partitions { rows, ranges, .. }: &Partitions,
         first_row_number: u64,
-    ) -> Result<(RecordBatch, RecordBatch)> {
+    ) -> Result<(Vec<RecordBatch>, RecordBatch)> {
         let times = (self.extent.distances != [0, 0]).then(|| evaluate_to_array(&self.time, rows)).transpose()?;
         let mut is_final = BooleanBufferBuilder::new(rows.num_rows());
         let (mut side_rows, mut is_deferred) = (Vec::new(), Vec::new());
@@ -205,10 +205,10 @@ impl SplitBoundaryRows {
         let row_numbers: UInt64Array = side_rows.unary(|row_index| first_row_number + u64::from(row_index));
         columns.extend([Arc::new(row_numbers) as _, Arc::new(BooleanArray::from(is_deferred)) as _]);
         let side_batch = RecordBatch::try_new(create_side_schema(rows.schema_ref()), columns)?;
-        Ok((filter_record_batch(rows, &BooleanArray::new(is_final.finish(), None))?, side_batch))
+        Ok((select_rows(rows, is_final.finish())?, side_batch))
     }
 
-    async fn process_next_chunk(&self, input: &Plan, context: &Arc<TaskContext>) -> Result<Option<RecordBatch>> {
+    async fn process_next_chunk(&self, input: &Plan, context: &Arc<TaskContext>) -> Result<Option<Vec<RecordBatch>>> {
         let run = &mut *self.run.lock().await;
         let (chunks, side_rows) = run.state.get_or_insert_with(|| {
             let count_part_rows =
@@ -217,7 +217,7 @@ impl SplitBoundaryRows {
             let division =
                 Division { row_count, byte_count: get_memory_share(context, PART_MEMORY_DIVISOR), overlap: [0, 0] };
             let batches = read_keyed_batches(input, &self.keys, Arc::clone(context));
-            let chunks = read_partitions(batches, input.schema(), Some(division), context);
+            let chunks = read_partitions(batches, input.schema(), LargePartitions::Divided(division), context);
             (chunks.fuse(), BatchBuffer::new(create_side_schema(&input.schema()), context))
         });
         let partitions = match chunks.try_next().await? {
@@ -248,7 +248,10 @@ impl Operator for SplitBoundaryRows {
         let chunks = stream::try_unfold((self.clone(), Arc::clone(&children[0]), context), async |state| {
             Result::<_>::Ok(state.0.process_next_chunk(&state.1, &state.2).await?.map(|rows| (rows, state)))
         });
-        Ok(chunks.map_ok(move |rows| split_into_batches(rows, batch_size)).try_flatten().boxed())
+        Ok(chunks
+            .map_ok(move |parts| stream::iter(parts).flat_map(move |rows| split_into_batches(rows, batch_size)))
+            .try_flatten()
+            .boxed())
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {

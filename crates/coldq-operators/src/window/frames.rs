@@ -18,6 +18,8 @@ use datafusion::physical_plan::WindowExpr;
 
 use super::partitions::Partitions;
 
+const BOUND_BLOCK_ROW_COUNT: usize = 4;
+
 /// Row `i` has the frame `starts[i]..ends[i]`. Neither sequence decreases, and no start exceeds its end.
 pub(super) struct Frames {
     pub starts: Vec<u32>,
@@ -175,14 +177,25 @@ fn append_range_bounds(
     is_descending: bool,
     bounds: &mut Vec<u32>,
 ) {
-    let mask = -i64::from(is_descending);
-    let get_value = |row_index: usize| i128::from(values[row_index] ^ mask);
+    let (mask, values) = (-i64::from(is_descending), &values[..rows.end]);
+    let distance = i128::from(offset) + i128::from(is_end);
+    let get_limit = |value: &i64| i128::from(value ^ mask) + distance;
+    // No value reaches a limit above the type's range.
+    let limited_count = values[rows.clone()].partition_point(|value| get_limit(value) <= i64::MAX.into());
     let mut bound = rows.start;
-    bounds.extend(rows.clone().map(|row_index| {
-        let limit = get_value(row_index) + i128::from(offset) + i128::from(is_end);
-        while bound < rows.end && get_value(bound) < limit {
-            bound += 1;
+    bounds.extend(values[rows.start..][..limited_count].iter().map(|value| {
+        let limit = get_limit(value).max(i64::MIN.into()) as i64;
+        let is_before = |value: &&i64| **value ^ mask < limit;
+        // The bound moves by an unpredictable few rows, which are counted without a branch.
+        while let Some(block) = values[bound..].first_chunk::<BOUND_BLOCK_ROW_COUNT>() {
+            let step = block.iter().map(|value| usize::from(is_before(&value))).sum::<usize>();
+            bound += step;
+            if step < BOUND_BLOCK_ROW_COUNT {
+                return bound as u32;
+            }
         }
+        bound += values[bound..].iter().take_while(is_before).count();
         bound as u32
     }));
+    bounds.resize(bounds.len() + rows.len() - limited_count, rows.end as u32);
 }

@@ -42,9 +42,10 @@ pub use top_rows::KeepTopRows;
 
 use self::frames::FrameCache;
 use self::large_partition::compute_large_partition;
-use self::overlapping_parts::{can_compute_in_parts, compute_in_parts};
+use self::overlapping_parts::{can_compute_in_parts, compute_in_parts, create_streaming_test};
 use self::partitions::{
-    Chunk, Division, KeyedBatch, KeyedBatchStream, PART_ROW_COUNT, Partitions, find_partition_starts, read_partitions,
+    Chunk, Division, KeyedBatch, KeyedBatchStream, LargePartitions, PART_ROW_COUNT, Partitions, find_partition_starts,
+    read_partitions,
 };
 use self::running::RunningWindows;
 use self::sort::PartitionSort;
@@ -57,15 +58,21 @@ pub(crate) fn is_supported(node: &Plan) -> bool {
     get_window_expressions(node).is_some() && node.downcast_ref::<BoundedWindowAggExec>().is_none_or(is_sorted)
 }
 
-/// Short `ROWS` frames and offsets need no whole partition, so a frequent key's rows are processed in the cache too.
-fn find_division(node: &Plan) -> Option<Division> {
+/// Returns the extent of all frames of a window node, if they are bounded.
+fn find_node_extent(node: &Plan) -> Option<FrameExtent> {
     let input_schema = node.children()[0].schema();
     let mut extents =
         get_window_expressions(node)?.iter().map(|window| FrameExtent::find(window.as_ref(), &input_schema));
-    let overlap = extents
-        .try_fold(FrameExtent::default(), |all, extent| Some(all.merge_extents(extent?)))?
-        .get_short_row_counts()?;
-    Some(Division { row_count: PART_ROW_COUNT + 16 * (overlap[0] + overlap[1]), byte_count: usize::MAX, overlap })
+    extents.try_fold(FrameExtent::default(), |all, extent| Some(all.merge_extents(extent?)))
+}
+
+/// Short frames and offsets need no whole partition, so a frequent key's rows are processed in the cache too.
+fn choose_large_partitions(node: &Plan) -> LargePartitions {
+    let Some(overlap) = find_node_extent(node).and_then(|extent| extent.get_short_row_counts()) else {
+        return LargePartitions::Streamed(create_streaming_test(node));
+    };
+    let row_count = PART_ROW_COUNT + 16 * (overlap[0] + overlap[1]);
+    LargePartitions::Divided(Division { row_count, byte_count: usize::MAX, overlap })
 }
 
 pub(crate) fn run_window(node: Plan, context: Arc<TaskContext>) -> BatchStream {
@@ -109,7 +116,7 @@ fn compute_framed_batches(node: Plan, context: Arc<TaskContext>) -> KeyedBatchSt
     let (input, keys) =
         (node.children()[0], get_partition_keys(&node).expect("is_supported checked the type").to_vec());
     let batches = read_keyed_batches(input, &keys, Arc::clone(&context));
-    let chunks = read_partitions(batches, input.schema(), find_division(&node), &context);
+    let chunks = read_partitions(batches, input.schema(), choose_large_partitions(&node), &context);
     let process_chunk = move |chunk: Result<Chunk>| match chunk? {
         Chunk::Partitions(partitions) => {
             let rows = compute_windows(&node, &partitions)?;

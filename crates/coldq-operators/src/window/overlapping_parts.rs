@@ -1,4 +1,4 @@
-//! Applies the kernels to overlapping parts of a partition that exceeds memory, if all frames are bounded.
+//! Applies the kernels to overlapping parts of a partition that exceeds memory or is much longer than its frames.
 //!
 //! Invariant: the retained rows are consecutive, and begin no later than the frame of any row that was not returned yet.
 //! A step adds at least a fixed fraction of them, so each row is evaluated a bounded number of times.
@@ -6,8 +6,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Plan};
-use datafusion::arrow::array::RecordBatch;
+use coldq_fragment::{BatchStream, Plan, evaluate_to_array};
+use datafusion::arrow::array::{AsArray, RecordBatch};
+use datafusion::arrow::datatypes::Int64Type;
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
@@ -16,9 +17,9 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use super::frames::FrameCache;
 use super::kernels::evaluate_window;
 use super::large_partition::{MIN_COLLECTED_BYTES, compute_large_partition, get_windows, has_kernel, split_output};
-use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
+use super::partitions::{Partitions, StreamingTest, WORKING_BYTES_PER_ROW};
 use super::row_copies::copy_batch_suffix;
-use super::{FrameExtent, WindowCall};
+use super::{WindowCall, find_node_extent};
 use crate::batches::{concatenate_batches, split_into_batches};
 use crate::get_slice_memory_size;
 use crate::spill::get_memory_share;
@@ -29,17 +30,37 @@ const NEW_ROWS_PER_RETAINED_ROW: usize = 2;
 const MAX_RETAINED_ROWS_PER_NEW_ROW: usize = 8;
 /// The share of the pool's size for a part. The pool may be full, so that memory is outside it.
 const PART_MEMORY_DIVISOR: usize = 2;
+/// The same if a function may need a scalar and a state for each row.
+const SCALAR_PART_MEMORY_DIVISOR: usize = 8;
+/// A partition of up to this many rows stays in the cache, and is evaluated whole.
+const MAX_CACHED_ROW_COUNT: usize = if cfg!(test) { 40 } else { 24 * 1024 };
+/// Parts are faster than a copy of a larger partition if it is this many times as long as a frame.
+const MIN_FRAMES_PER_PARTITION: u64 = 4;
 
-/// True if every function of the window node `node` has a kernel and a bounded frame, and no column is nested. With
+/// Returns the test whether the first batches of a partition show that [`compute_in_parts`] is the faster way.
+pub(super) fn create_streaming_test(node: &Plan) -> Option<StreamingTest> {
+    let extent = find_node_extent(node).filter(|extent| extent.distances != [0, 0] && can_compute_in_parts(node))?;
+    let [min_row_count, min_distance] = [extent.row_counts, extent.distances]
+        .map(|[before, after]| before.saturating_add(after).saturating_mul(MIN_FRAMES_PER_PARTITION));
+    let time = Arc::clone(&get_windows(node).iter().find_map(|window| window.order_by().first())?.expr);
+    let read_time = move |batch: &RecordBatch, row_index: usize| {
+        let times = evaluate_to_array(&time, &batch.slice(row_index, 1))?;
+        Result::<_>::Ok(times.as_primitive_opt::<Int64Type>().and_then(|times| times.iter().next()?))
+    };
+    Some(Box::new(move |batches, row_count| {
+        let [first, .., last] = batches else { return Ok(false) };
+        if row_count <= MAX_CACHED_ROW_COUNT || row_count as u64 <= min_row_count {
+            return Ok(false);
+        }
+        let times = read_time(first, 0)?.zip(read_time(last, last.num_rows() - 1)?);
+        Ok(times.is_some_and(|(first_time, last_time)| first_time.abs_diff(last_time) > min_distance))
+    }))
+}
+
+/// True if every function of the window node `node` has a bounded frame, and no column is nested. With
 /// nested strings, a frame that only just fits exceeds memory if parts were evaluated first.
 pub(super) fn can_compute_in_parts(node: &Plan) -> bool {
-    let schema = node.children()[0].schema();
-    if schema.fields().iter().any(|field| field.data_type().is_nested()) {
-        return false;
-    }
-    get_windows(node).iter().map(AsRef::as_ref).all(|window| {
-        WindowCall::parse(window).is_some() && has_kernel(window) && FrameExtent::find(window, &schema).is_some()
-    })
+    node.schema().fields().iter().all(|field| !field.data_type().is_nested()) && find_node_extent(node).is_some()
 }
 
 /// Returns the output of `node` for `batches`, which are the rows of one partition.
@@ -65,7 +86,11 @@ struct PartEvaluator {
 impl PartEvaluator {
     /// Returns the next rows, and `self` unless they are the last.
     async fn run_step(mut self) -> Result<(BatchStream, Option<Self>)> {
-        let max_bytes = get_memory_share(&self.context, PART_MEMORY_DIVISOR).max(MIN_COLLECTED_BYTES);
+        let has_kernels = get_windows(&self.node)
+            .iter()
+            .all(|window| WindowCall::parse(window.as_ref()).is_some() && has_kernel(window.as_ref()));
+        let divisor = if has_kernels { PART_MEMORY_DIVISOR } else { SCALAR_PART_MEMORY_DIVISOR };
+        let max_bytes = get_memory_share(&self.context, divisor).max(MIN_COLLECTED_BYTES);
         let retained_count = self.retained_rows.num_rows();
         let (mut new_batches, mut new_count) = (Vec::new(), 0);
         let mut byte_count = self.estimate_bytes(&self.retained_rows)?;

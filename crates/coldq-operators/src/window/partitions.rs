@@ -34,6 +34,15 @@ pub(super) struct Division {
     pub overlap: [usize; 2],
 }
 
+/// What becomes of a partition that does not stay in the cache.
+pub(super) enum LargePartitions {
+    Divided(Division),
+    /// It is streamed if it exceeds memory, or once the test holds for its batches so far and their row count.
+    Streamed(Option<StreamingTest>),
+}
+
+pub(super) type StreamingTest = Box<dyn Fn(&[RecordBatch], usize) -> Result<bool> + Send>;
+
 pub(super) struct Partitions {
     pub rows: RecordBatch,
     /// They cover `rows`, and none is empty.
@@ -81,7 +90,7 @@ impl KeyedBatch {
 
 pub(super) enum Chunk {
     Partitions(Partitions),
-    /// One partition that has no [`Division`] and does not fit in memory. It must be read before the next chunk.
+    /// One partition that is [`LargePartitions::Streamed`]. It must be read before the next chunk.
     TooLarge(BatchStream),
 }
 
@@ -118,7 +127,7 @@ struct PartitionReader {
     open_batches: Vec<RecordBatch>,
     open_byte_count: usize,
     budget: MemoryBudget,
-    division: Option<Division>,
+    large_partitions: LargePartitions,
     open_row_count: usize,
     /// The open rows that the previous chunk had as its own.
     repeated_row_count: usize,
@@ -198,14 +207,20 @@ impl PartitionReader {
             self.open_byte_count +=
                 2 * get_slice_memory_size(&batch.rows)? + WORKING_BYTES_PER_ROW * batch.rows.num_rows();
             let has_memory = self.budget.try_resize(self.open_byte_count);
-            if let Some(Division { row_count, byte_count, overlap }) = self.division {
-                let is_full = self.open_row_count > row_count || self.open_byte_count > byte_count || !has_memory;
-                if is_full && self.open_row_count > 2 * (overlap[0] + overlap[1]) {
-                    return Ok(Some(Chunk::Partitions(self.close_part(overlap)?)));
+            match &self.large_partitions {
+                &LargePartitions::Divided(Division { row_count, byte_count, overlap }) => {
+                    let is_full = self.open_row_count > row_count || self.open_byte_count > byte_count || !has_memory;
+                    if is_full && self.open_row_count > 2 * (overlap[0] + overlap[1]) {
+                        return Ok(Some(Chunk::Partitions(self.close_part(overlap)?)));
+                    }
                 }
-            } else if !has_memory {
-                self.budget.try_resize(0);
-                return Ok(Some(Chunk::TooLarge(self.stream_open_partition())));
+                LargePartitions::Streamed(test) => {
+                    let run_test = |test: &StreamingTest| test(&self.open_batches, self.open_row_count);
+                    if !has_memory || test.as_ref().map_or(Ok(false), run_test)? {
+                        self.budget.try_resize(0);
+                        return Ok(Some(Chunk::TooLarge(self.stream_open_partition())));
+                    }
+                }
             }
         }
         self.batches = stream::empty().boxed();
@@ -216,7 +231,7 @@ impl PartitionReader {
 pub(super) fn read_partitions(
     batches: KeyedBatchStream,
     schema: SchemaRef,
-    division: Option<Division>,
+    large_partitions: LargePartitions,
     context: &TaskContext,
 ) -> BoxStream<'static, Result<Chunk>> {
     let reader = PartitionReader {
@@ -226,7 +241,7 @@ pub(super) fn read_partitions(
         open_batches: Vec::new(),
         open_byte_count: 0,
         budget: MemoryBudget::new("WindowPartitions", context),
-        division,
+        large_partitions,
         open_row_count: 0,
         repeated_row_count: 0,
         is_continued: false,

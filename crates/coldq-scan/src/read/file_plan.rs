@@ -3,17 +3,20 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use coldq_catalog::{ChunkLocation, describe_row_groups};
 use coldq_fragment::decode_record;
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
+use itertools::izip;
 use parquet::file::page_index::offset_index::PageLocation;
 
 use super::oversized::divide_row_group;
 use super::page_pruning::prune_pages;
 use super::{OpenFile, ReadContext};
-use crate::definition::ConjunctSet;
+use crate::definition::{ConjunctSet, ScanDefinition};
 use crate::pruning::prune_containers;
+use crate::time_buckets::{SecondRange, list_second_ranges};
 use crate::top_rows::EncodedKey;
 use crate::virtual_columns::describe_virtual_column;
 use crate::{Split, convert_error};
@@ -38,11 +41,14 @@ pub(super) struct RowGroupPlan {
     /// The number in the file of the row group's first row.
     pub first_row: u64,
     pub row_count: usize,
-    /// For each column of the scan, one chunk for each leaf. Empty unless the file stores the column.
+    /// For each column of the scan, one chunk for each leaf. Empty unless the column is read from the file.
     pub chunks: Vec<Vec<ChunkPlan>>,
     /// Ascending and disjoint.
     pub selection: Vec<SelectedRows>,
     pub best_key: EncodedKey,
+    pub seconds: Option<SecondRange>,
+    /// A column that is not fetched, and the one value that stands for all its rows.
+    pub constant_time: Option<(usize, ArrayRef)>,
 }
 
 /// Returns the rows of each page.
@@ -106,6 +112,7 @@ fn create_plan(
     file: &Arc<OpenFile>,
     row_group_rows: &Range<u64>,
     chunks: Vec<Vec<ChunkLocation>>,
+    seconds: Option<SecondRange>,
     split: &Split,
 ) -> Option<RowGroupPlan> {
     let first_row = row_group_rows.start;
@@ -119,6 +126,8 @@ fn create_plan(
         chunks: chunks.into_iter().map(|locations| locations.into_iter().map(plan_chunk).collect()).collect(),
         selection: vec![SelectedRows { rows, satisfied: split.satisfied }],
         best_key: split.best_key.clone(),
+        seconds,
+        constant_time: None,
     })
 }
 
@@ -130,7 +139,7 @@ async fn plan_from_footer(context: &ReadContext, file: &Arc<OpenFile>, split: &S
     };
     if !file.stored_columns.iter().enumerate().any(is_read) {
         let chunks = vec![Vec::new(); definition.columns.len()];
-        return Ok(Vec::from_iter(create_plan(file, &split.get_rows(), chunks, split)));
+        return Ok(Vec::from_iter(create_plan(file, &split.get_rows(), chunks, None, split)));
     }
     let scan_file = &file.file;
     let (index, _) = context.read_footer(file).await?;
@@ -147,9 +156,9 @@ async fn plan_from_footer(context: &ReadContext, file: &Arc<OpenFile>, split: &S
     }
     let mut best_keys =
         definition.top_rows.iter().flat_map(|top_rows| top_rows.encode_best_keys(&containers)).flatten();
-    let mut plans = Vec::new();
-    for ((row_group, first_row), pruning_result) in
-        index.row_groups.iter().zip(first_rows).zip(prune_containers(&definition.conjuncts, &containers))
+    let (mut plans, pruning_results) = (Vec::new(), prune_containers(&definition.conjuncts, &containers));
+    for (row_group, first_row, pruning_result, seconds) in
+        izip!(&index.row_groups, first_rows, pruning_results, list_second_ranges(&containers))
     {
         let best_key = best_keys.next().flatten();
         let Some(satisfied) = pruning_result else { continue };
@@ -157,9 +166,22 @@ async fn plan_from_footer(context: &ReadContext, file: &Arc<OpenFile>, split: &S
             |stored: &Option<usize>| stored.map_or_else(Vec::new, |index| row_group.columns[index].chunks.clone());
         let chunks = file.stored_columns.iter().map(get_chunks).collect();
         let split = Split { satisfied: satisfied.unite(split.satisfied), best_key, ..split.clone() };
-        plans.extend(create_plan(file, &(first_row..first_row + row_group.row_count), chunks, &split));
+        plans.extend(create_plan(file, &(first_row..first_row + row_group.row_count), chunks, seconds, &split));
     }
     Ok(plans)
+}
+
+fn replace_constant_times(definition: &ScanDefinition, plans: &mut [RowGroupPlan]) -> Result<()> {
+    let Some(column_index) = definition.find_time_column() else { return Ok(()) };
+    let times = definition.choose_constant_times(&Vec::from_iter(plans.iter().map(|plan| plan.seconds)))?;
+    for (plan, time) in plans.iter_mut().zip(times) {
+        let mut conjuncts = definition.list_open_conjuncts(plan.get_satisfied_conjuncts());
+        if let Some(time) = time.filter(|_| !conjuncts.any(|(_, open)| open.column_indices.contains(&column_index))) {
+            plan.chunks[column_index].clear();
+            plan.constant_time = Some((column_index, time));
+        }
+    }
+    Ok(())
 }
 
 /// Takes no round trip if the client located the row groups and every row is selected. The footer and the page
@@ -178,8 +200,9 @@ pub(super) async fn plan_file(
         let decode_chunks =
             |(bytes, stored): (&bytes::Bytes, &Option<usize>)| stored.map_or(Ok(Vec::new()), |_| decode_record(bytes));
         let chunks = row_group.chunks.iter().zip(&file.stored_columns).map(decode_chunks).collect::<Result<_>>()?;
-        plans.extend(create_plan(&file, &row_group.rows, chunks, split));
+        plans.extend(create_plan(&file, &row_group.rows, chunks, row_group.seconds, split));
     }
+    replace_constant_times(&context.definition, &mut plans)?;
     prune_pages(&context, &file, &mut plans).await?;
     let mut parts = Vec::new();
     for plan in plans.into_iter().filter(|plan| !plan.selection.is_empty()) {

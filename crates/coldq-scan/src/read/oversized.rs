@@ -39,8 +39,8 @@ pub(super) async fn divide_row_group(context: &ReadContext, mut plan: RowGroupPl
         let (file, satisfied) = (Arc::clone(&plan.file), plan.get_satisfied_conjuncts());
         for (index, stored) in file.stored_columns.iter().enumerate() {
             let leaf = stored.and_then(|stored| file.layout.columns[stored].flat_leaf.as_ref());
-            if let Some(leaf) = leaf.filter(|_| context.definition.is_column_needed(index, satisfied)) {
-                let chunk = &mut plan.chunks[index][0];
+            let leaf = leaf.filter(|_| context.definition.is_column_needed(index, satisfied));
+            if let Some((leaf, chunk)) = leaf.zip(plan.chunks[index].first_mut()) {
                 chunk.pages = Some(find_pages(context, &file, leaf, chunk.location.get_byte_range()).await?.into());
             }
         }

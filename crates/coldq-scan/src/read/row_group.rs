@@ -255,6 +255,9 @@ impl RowGroupReader {
     fn open_column(&self, column_index: usize) -> Result<Box<dyn ColumnDecoder>> {
         let column = &self.context.definition.columns[column_index];
         let (plan, file) = (&self.plan, &self.plan.file);
+        if let Some((_, time)) = plan.constant_time.as_ref().filter(|(index, _)| *index == column_index) {
+            return Ok(Box::new(ConstantDecoder::new(Arc::clone(time))));
+        }
         let Some(stored_index) = file.stored_columns[column_index] else {
             return Ok(if let Some(column) = VirtualColumn::from_field_name(&column.name) {
                 create_virtual_decoder(column, &self.context.definition.bucket, &file.file, plan.first_row)?

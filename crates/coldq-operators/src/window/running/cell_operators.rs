@@ -23,7 +23,7 @@ use crate::batches::{coalesce_batches, compact_batch, concatenate_batches};
 use crate::get_slice_memory_size;
 use crate::key_table::{KeyTable, MISSING_KEY_ID};
 use crate::spill::MemoryBudget;
-use crate::window::partitions::{Chunk, KeyedBatch, KeyedBatchStream, read_partitions};
+use crate::window::partitions::{Chunk, KeyedBatch, KeyedBatchStream, LargePartitions, read_partitions};
 use crate::window::{get_partition_keys, read_keyed_batches, split_keyed_batches};
 
 /// Returns the window node in `plan`, which decoding may have wrapped, and its partition keys.
@@ -132,7 +132,8 @@ impl Operator for MergeStates {
         let create_key = |index| Arc::new(Column::new(schema.field(index).name(), index)) as Expression;
         let keys = (0..self.key_count).map(create_key).collect_vec();
         let batches = read_keyed_batches(&children[0], &keys, Arc::clone(&context));
-        let (operator, chunks) = (self.clone(), read_partitions(batches, Arc::clone(&schema), None, &context));
+        let (operator, chunks) =
+            (self.clone(), read_partitions(batches, Arc::clone(&schema), LargePartitions::Streamed(None), &context));
         Ok(chunks.and_then(move |chunk| operator.clone().merge_chunk(chunk, Arc::clone(&schema))).boxed())
     }
 

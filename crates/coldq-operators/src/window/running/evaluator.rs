@@ -183,7 +183,7 @@ impl RunningWindows {
             |call: &Option<RunningCall>| call.as_ref().is_some_and(|call| call.frame_end == FrameEnd::LastPeer);
         let first_column = schema.fields().len() - self.calls.len();
         let column_indices = self.calls.iter().positions(ends_at_peer).map(|index| first_column + index).collect();
-        let mut peers = OpenPeers { schema, column_indices, context, rows: None };
+        let mut peers = OpenPeers { schema, column_indices, context, whole_batch: None, rows: None };
         let process_batch = move |batch: Option<Result<KeyedBatch>>| {
             let Some(batch) = batch.transpose()? else { return Ok(peers.release_rows(None)) };
             let seeds = find_seeds(&batch)?;
@@ -199,6 +199,9 @@ struct OpenPeers {
     /// The results of the functions whose frames end at the last peer.
     column_indices: Vec<usize>,
     context: Arc<TaskContext>,
+    /// The last batch and the first peer of its last row. It is cut only if that row has a peer in the next batch.
+    whole_batch: Option<(KeyedBatch, usize)>,
+    /// `None` while `whole_batch` is set.
     rows: Option<PeerRows>,
 }
 
@@ -212,6 +215,9 @@ struct PeerRows {
 impl OpenPeers {
     /// Returns the rows that are held. The first row of `later_peers`, if any, has their results.
     fn release_rows(&mut self, later_peers: Option<&RecordBatch>) -> KeyedBatchStream {
+        if let Some((batch, _)) = self.whole_batch.take() {
+            return stream::iter([Ok(batch)]).boxed();
+        }
         let Some(PeerRows { earlier_rows, last_batch, mut starts_partition }) = self.rows.take() else {
             return stream::empty().boxed();
         };
@@ -228,22 +234,34 @@ impl OpenPeers {
         batches.chain(stream::iter([Ok(last_batch)])).map(finish_batch).boxed()
     }
 
+    /// Moves the last peers of `whole_batch` to `rows`, and returns the rows before them.
+    fn cut_whole_batch(&mut self) -> Option<KeyedBatch> {
+        let (mut batch, last_peers_start) = self.whole_batch.take()?;
+        let last_batch = batch.rows.slice(last_peers_start, batch.rows.num_rows() - last_peers_start);
+        let starts_partition = batch.starts.pop_if(|start| *start == last_peers_start).is_some();
+        self.rows = Some(PeerRows { earlier_rows: None, last_batch, starts_partition });
+        batch.rows = batch.rows.slice(0, last_peers_start);
+        (last_peers_start > 0).then_some(batch)
+    }
+
     /// Returns the rows whose results are now final.
     fn push_batch(&mut self, evaluated: EvaluatedBatch) -> Result<KeyedBatchStream> {
-        let EvaluatedBatch { mut batch, continued_peer_count, last_peers_start, .. } = evaluated;
+        let EvaluatedBatch { batch, continued_peer_count, last_peers_start, .. } = evaluated;
+        if batch.rows.num_rows() == 0 {
+            return Ok(stream::empty().boxed());
+        }
+        let final_rows = stream::iter((continued_peer_count > 0).then(|| self.cut_whole_batch()).flatten().map(Ok));
         if let Some(held) = self.rows.as_mut().filter(|_| continued_peer_count == batch.rows.num_rows()) {
             let buffer =
                 held.earlier_rows.get_or_insert_with(|| BatchBuffer::new(Arc::clone(&self.schema), &self.context));
             buffer.push_batch(std::mem::replace(&mut held.last_batch, batch.rows))?;
-            return Ok(stream::empty().boxed());
+            return Ok(final_rows.boxed());
         }
-        let released_rows = self.release_rows((continued_peer_count > 0).then_some(&batch.rows));
-        if !batch.is_closed && !self.column_indices.is_empty() {
-            let last_batch = batch.rows.slice(last_peers_start, batch.rows.num_rows() - last_peers_start);
-            let starts_partition = batch.starts.pop_if(|start| *start == last_peers_start).is_some();
-            self.rows = Some(PeerRows { earlier_rows: None, last_batch, starts_partition });
-            batch.rows = batch.rows.slice(0, last_peers_start);
+        let final_rows = final_rows.chain(self.release_rows((continued_peer_count > 0).then_some(&batch.rows)));
+        if batch.is_closed || self.column_indices.is_empty() {
+            return Ok(final_rows.chain(stream::iter([Ok(batch)])).boxed());
         }
-        Ok(released_rows.chain(stream::iter((batch.rows.num_rows() > 0).then_some(Ok(batch)))).boxed())
+        self.whole_batch = Some((batch, last_peers_start));
+        Ok(final_rows.boxed())
     }
 }

@@ -1,5 +1,6 @@
 //! Sorts and gathers the rows of one chunk.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,6 +20,22 @@ use crate::window::partitions::KeyedBatch;
 
 /// A partition with more rows than this may have sorted runs that are worth merging, such as one for each file.
 const MIN_MERGED_ROW_COUNT: usize = 256;
+/// A chunk is gathered in batches of about this many rows, which stay in the cache with the columns that are added later.
+const BATCH_ROW_COUNT: usize = if cfg!(test) { 100 } else { 8192 };
+
+/// A chunk whose order is known.
+struct SortedChunk {
+    /// The stored columns, in input order.
+    columns: Vec<ArrayRef>,
+    /// The sorted order, unless it is the input order.
+    row_indices: Option<UInt32Array>,
+    /// The rows of each key that have not been gathered, with its identifier.
+    partitions: VecDeque<(Range<usize>, u32)>,
+    /// True if an earlier batch has rows of the first of `partitions`.
+    is_continued: bool,
+    /// True if no later chunk has rows of the last of `partitions`.
+    is_closed: bool,
+}
 
 pub(super) struct ChunkSorter {
     sort: PartitionSort,
@@ -62,15 +79,47 @@ impl ChunkSorter {
 
     pub fn sort_chunks(mut self, chunks: Vec<Chunk>) -> impl Iterator<Item = Result<KeyedBatch>> {
         let (mut chunks, mut next_rank) = (chunks.into_iter().peekable(), 0);
-        std::iter::from_fn(move || {
-            let chunk = chunks.next()?;
-            let is_continued = std::mem::replace(&mut next_rank, chunk.ranks.end) > chunk.ranks.start;
-            let is_closed = chunks.peek().is_none_or(|next| next.ranks.start == chunk.ranks.end);
-            Some(self.sort_chunk(&chunk).map(|(rows, mut starts)| {
-                starts.drain(..usize::from(is_continued));
-                self.release_batches(&chunk);
-                KeyedBatch { rows, starts, is_closed }
-            }))
+        let mut current: Option<SortedChunk> = None;
+        let mut read_batch = move || {
+            let sorted = match current.as_mut().filter(|sorted| !sorted.partitions.is_empty()) {
+                Some(sorted) => sorted,
+                None => {
+                    current = None;
+                    let Some(chunk) = chunks.next() else { return Ok(None) };
+                    let is_continued = std::mem::replace(&mut next_rank, chunk.ranks.end) > chunk.ranks.start;
+                    let is_closed = chunks.peek().is_none_or(|next| next.ranks.start == chunk.ranks.end);
+                    let sorted = current.insert(self.sort_chunk(&chunk, is_continued, is_closed)?);
+                    self.release_batches(&chunk);
+                    sorted
+                }
+            };
+            self.gather_batch(sorted).map(Some)
+        };
+        std::iter::from_fn(move || read_batch().transpose())
+    }
+
+    /// Removes and returns the first rows of `chunk`: whole partitions, or a part of a large one.
+    fn gather_batch(&self, chunk: &mut SortedChunk) -> Result<KeyedBatch> {
+        let start = chunk.partitions[0].0.start;
+        let max_end = start + BATCH_ROW_COUNT + BATCH_ROW_COUNT / 2;
+        let whole_count = chunk.partitions.partition_point(|(rows, _)| rows.end <= max_end);
+        let mut partitions = chunk.partitions.drain(..whole_count).collect_vec();
+        if whole_count == 0 {
+            let (rows, key_id) = &mut chunk.partitions[0];
+            rows.start += BATCH_ROW_COUNT;
+            partitions.push((start..rows.start, *key_id));
+        }
+        let mut key_ids = Vec::with_capacity(max_end - start);
+        partitions.iter().for_each(|(rows, key_id)| key_ids.resize(rows.end - start, *key_id));
+        let columns = match &chunk.row_indices {
+            Some(row_indices) => take_arrays(&chunk.columns, &row_indices.slice(start, key_ids.len()), None)?,
+            None => chunk.columns.iter().map(|column| column.slice(start, key_ids.len())).collect(),
+        };
+        let is_continued = std::mem::replace(&mut chunk.is_continued, whole_count == 0);
+        Ok(KeyedBatch {
+            rows: self.sort.restore_rows(columns, &self.key_values, &UInt32Array::from(key_ids))?,
+            starts: partitions[usize::from(is_continued)..].iter().map(|(rows, _)| rows.start - start).collect(),
+            is_closed: if chunk.partitions.is_empty() { chunk.is_closed } else { whole_count > 0 },
         })
     }
 
@@ -84,8 +133,7 @@ impl ChunkSorter {
         }
     }
 
-    /// Returns the sorted rows, and the first row of each key.
-    fn sort_chunk(&self, chunk: &Chunk) -> Result<(RecordBatch, Vec<usize>)> {
+    fn sort_chunk(&self, chunk: &Chunk, is_continued: bool, is_closed: bool) -> Result<SortedChunk> {
         let get_slice = |(batch_index, rows): &(usize, Range<usize>)| {
             (self.batches[*batch_index].as_ref().expect("the batch has an unread slice"), rows.clone())
         };
@@ -98,16 +146,11 @@ impl ChunkSorter {
             }
         }
         let concatenate = |column_index| concatenate_column(&slices, column_index, chunk.row_count);
-        let mut columns: Vec<ArrayRef> = (0..self.sort.stored_columns.len()).map(concatenate).try_collect()?;
+        let columns: Vec<ArrayRef> = (0..self.sort.stored_columns.len()).map(concatenate).try_collect()?;
         let mut row_indices = entries.values.iter().map(|entry| (entry & entries.index_mask) as u32).collect_vec();
         self.sort_tied_rows(&entries, &columns, &mut row_indices)?;
-        if !row_indices.is_sorted() {
-            columns = take_arrays(&columns, &UInt32Array::from(row_indices), None)?;
-        }
-        let mut key_ids = Vec::with_capacity(chunk.row_count);
-        entries.partitions.iter().for_each(|(rows, key_id)| key_ids.resize(rows.end, *key_id));
-        let rows = self.sort.restore_rows(columns, &self.key_values, &UInt32Array::from(key_ids))?;
-        Ok((rows, entries.partitions.iter().map(|(rows, _)| rows.start).collect()))
+        let row_indices = (!row_indices.is_sorted()).then(|| UInt32Array::from(row_indices));
+        Ok(SortedChunk { columns, row_indices, partitions: entries.partitions.into(), is_continued, is_closed })
     }
 
     /// Returns the entries grouped by key, and in input order within each key.

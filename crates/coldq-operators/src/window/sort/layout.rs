@@ -13,7 +13,7 @@ use crate::time_index::compute_key_offsets;
 pub(super) const SAMPLE_INTERVAL: usize = 251;
 /// A chunk of this many rows stays in the second-level cache.
 const MIN_CHUNK_ROW_COUNT: usize = if cfg!(test) { 300 } else { 8192 };
-/// With more chunks, an interleaved batch would have only a few cache lines for each.
+/// With more chunks, an interleaved batch would have only a few cache lines for each. Clustered input has no such limit.
 const MAX_CHUNK_COUNT: usize = 400;
 
 /// Consecutive rows of the sorted order.
@@ -47,7 +47,10 @@ impl ChunkLayout {
     /// `key_order` has the key identifiers in sorted order.
     pub fn new(key_order: &[u32], key_row_counts: &[u32], samples: &mut Vec<(u32, i64)>) -> Self {
         let row_count: usize = key_row_counts.iter().map(|&count| count as usize).sum();
-        let target_row_count = MIN_CHUNK_ROW_COUNT.max(row_count / MAX_CHUNK_COUNT);
+        let ascending_count =
+            samples.windows(2).filter(|pair| pair[0].0 == pair[1].0 && pair[0].1 <= pair[1].1).count();
+        let is_clustered = 16 * ascending_count >= 15 * samples.len();
+        let target_row_count = MIN_CHUNK_ROW_COUNT.max(if is_clustered { 0 } else { row_count / MAX_CHUNK_COUNT });
         let is_divided = |key_id: u32| key_row_counts[key_id as usize] as usize > 2 * target_row_count;
         samples.retain(|sample| is_divided(sample.0));
         samples.sort_unstable();
