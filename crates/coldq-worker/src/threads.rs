@@ -19,8 +19,6 @@ use crate::memory_monitor::MemoryMonitor;
 
 /// Deeply nested plans and expressions are evaluated recursively. Only the pages in use take memory.
 const COMPUTE_STACK_BYTES: usize = 64 << 20;
-/// Gives the main thread three times the weight, so that launches, requests and heartbeats go first on a busy core.
-const COMPUTE_NICE_INCREMENT: i32 = 5;
 /// How long a cancelled attempt may take to reach a yield point. The wait is billed.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -53,8 +51,6 @@ impl ComputeThread {
         let (id_sender, id_receiver) = std::sync::mpsc::channel();
         thread.spawn(move || {
             id_sender.send(nix::unistd::gettid()).ok();
-            // SAFETY: `nice` takes no pointer. On Linux it changes only the calling thread.
-            unsafe { libc::nice(COMPUTE_NICE_INCREMENT) };
             runtime.block_on(std::future::pending::<()>());
         })?;
         Ok(Self {
