@@ -19,3 +19,13 @@ The generator's bit packing took at most 56 bits. Wider deltas now take a slow p
 
 `coldq generate DIR --days 1 --quotes-per-day 3000000 --threads 1` before and after, in both layouts: pyarrow reads equal rows, and all bytes before the page index are equal.
 Footers grow by 0.001 to 0.004% of a file, since integer chunks now also have the deprecated bounds, as the library's do.
+
+The generator's speed is unchanged within the noise. The crates of 1bd77706 and 8266b009 were compiled at optimization level 3 over the development profile's dependencies, and ran alternately
+with `--days 1 --threads 1` on one 32-core machine, at a load average of 500.
+
+| Measure | Sorted: before; after | Arrival: before; after |
+|---|---|---|
+| Instructions (Callgrind), `--quotes-per-day 3000000 --symbols 400` | 2.99; 3.01 billion | 3.44; 3.48 billion |
+| CPU seconds of six runs, `--quotes-per-day 20000000` | 3.0 to 3.7; 3.2 to 3.7 | 3.8 to 4.6; 4.1 to 5.0 |
+
+The table writer's CPU time and file sizes with the shorter runs were not measured.
