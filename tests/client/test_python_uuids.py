@@ -10,6 +10,12 @@ ORDER_ID = uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
 UUIDS = pa.array([ORDER_ID.bytes, None], pa.uuid())
 
 
+@pytest.fixture
+def tables(cloud):
+    """An empty catalog for each test, since some tests change it."""
+    return cloud.with_catalog(f"catalog-{uuid.uuid4().hex}")
+
+
 @pytest.mark.parametrize(
     ("frame", "value"),
     [

@@ -30,7 +30,7 @@ def samples():
 
 @pytest.fixture(scope="session")
 def tables(cloud, samples, tmp_path_factory):
-    """A cloud with the tables `samples` and `numbers`."""
+    """A cloud with the tables `samples` and `numbers`. Tests share its catalog in any order, so none may commit."""
     numbers = pa.table({"n": pa.array(range(NUMBER_COUNT), pa.int64())})
     directories = write_tables(tmp_path_factory.mktemp("tables"), {"samples": samples, "numbers": numbers}, 4)
     return load_dataset(cloud, directories).cloud
