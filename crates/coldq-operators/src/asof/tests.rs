@@ -146,7 +146,7 @@ impl Case {
             key_filter_limit: 0,
             is_left_larger: self.is_left_larger,
             direction: self.direction,
-            deferral: super::Deferral::UNMATCHED,
+            deferral: Deferral::UNMATCHED,
             right_outputs: vec![get_column(ID_COLUMN)],
             output_columns,
             output_schema: Arc::new(Schema::new(fields)),
