@@ -38,6 +38,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [One grammar for statements, and error kinds](one-statement-grammar.md)
 - [One planner and one cost model](one-planner.md)
 - [Cutting a plan into stages](plan-distribution.md)
+- [Stages in sequence](critical-paths.md)
 - [Copied expressions and plans](copied-expressions.md)
 - [Ordering inner joins](join-order.md)
 - [Small join inputs and self-joins](join-inputs.md)

@@ -2,7 +2,8 @@
 //!
 //! 1. A right input that reads one table becomes a bare scan. Its projection moves into the join, which
 //!    evaluates it only for matched rows.
-//! 2. A chain of joins to the same rows at shifted times becomes one join with several probes.
+//! 2. A chain of joins to the same rows at shifted times becomes one join with several probes. If the left rows are few,
+//!    their times may be any.
 //! 3. The right scan loses the rows that are too late for every left row, and its history becomes a third child.
 
 use std::sync::Arc;
@@ -16,12 +17,14 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_expr::expressions::BinaryExpr;
+use datafusion::physical_expr::expressions::{BinaryExpr, IsNotNullExpr};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
+use itertools::Itertools;
 
 use crate::columns::{create_column, get_column_index};
+use crate::cost::estimate_row_bytes;
 use crate::distribute::cells::choose_cell_key;
 use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
 use crate::statistics::CardinalityEstimator;
@@ -31,6 +34,9 @@ use crate::time_bounds::{TimeBounds, find_time_bounds, list_split_bounds, shift_
 const MIN_HISTORY_SHARE: f64 = 0.25;
 /// With more left keys than this, most pages of the right scan have one, and a filter only costs time.
 const MAX_FILTER_KEY_COUNT: f64 = 4096.0;
+/// Every task of a second scan would take longer than receiving and indexing this much of the left input.
+const MAX_BROADCAST_LEFT_BYTES: f64 = 32e6;
+const MIN_RIGHT_ROWS_PER_BROADCAST_ROW: f64 = 20.0;
 
 pub(crate) fn rewrite_asof_joins(plan: Plan) -> Result<Plan> {
     let rewrite_all = |plan: Plan, rewrite: fn(&AsofJoinExec) -> Result<Option<Plan>>| -> Result<Plan> {
@@ -91,6 +97,23 @@ fn lower_to_left_input(expression: &Expression, join: &AsofJoinExec) -> Result<O
     substitute_columns(expression, &columns).map(Some)
 }
 
+/// Cells can serve the probes of a join only if this holds for their `times`.
+pub(crate) fn are_shifts_of_one_time<'a>(
+    times: impl IntoIterator<Item = &'a Expression>,
+    schema: &Schema,
+) -> Result<bool> {
+    let columns = list_columns(schema);
+    let base_times = times.into_iter().map(|time| substitute_columns(&split_shift(time, schema).0, &columns));
+    base_times.process_results(|mut times| times.all_equal())
+}
+
+fn can_broadcast_left_input(join: &AsofJoinExec) -> Result<bool> {
+    let mut estimator = CardinalityEstimator::default();
+    let [_, row_count] = estimator.estimate_row_range(join.get_left())?;
+    Ok(row_count * estimate_row_bytes(&join.get_left().schema()) <= MAX_BROADCAST_LEFT_BYTES
+        && row_count * MIN_RIGHT_ROWS_PER_BROADCAST_ROW <= estimator.estimate_row_count(join.get_right())?)
+}
+
 fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
     let pipeline = RowPipeline::decompose(upper.get_left())?;
     let Some(lower) = pipeline.source.downcast_ref::<AsofJoinExec>() else { return Ok(None) };
@@ -109,7 +132,9 @@ fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
     let Some(left_time) = lower_expression(&added.probes[0].left_time)? else { return Ok(None) };
     let left_schema = lower.get_left().schema();
     let left_columns = list_columns(&left_schema);
-    let get_base_time = |time: &Expression| substitute_columns(&split_shift(time, &left_schema).0, &left_columns);
+    let has_shifted_times = are_shifts_of_one_time([&left_time, &fused.probes[0].left_time], &left_schema)?;
+    // Any other filter might guard the computation of the time.
+    let tests_only_matches = pipeline.filters.iter().all(|filter| filter.is::<IsNotNullExpr>());
     // Each field is named, so that a new one must be compared or shown not to affect the matches.
     let AsofSpecification {
         right_keys,
@@ -129,7 +154,7 @@ fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
     let is_compatible = added_keys == Some(substitute_all(&fused.left_keys, &left_columns)?)
         && (right_keys, right_time, tie_breakers, direction)
             == (&fused.right_keys, &fused.right_time, &fused.tie_breakers, &fused.direction)
-        && *get_base_time(&left_time)? == *get_base_time(&fused.probes[0].left_time)?;
+        && (has_shifted_times || (tests_only_matches && can_broadcast_left_input(lower)?));
     if !is_compatible {
         return Ok(None);
     }

@@ -102,6 +102,26 @@ async fn a_chain_of_asof_joins_and_its_aggregate_take_two_stages() -> Result<()>
 }
 
 #[tokio::test]
+async fn joins_of_few_rows_at_unrelated_times_share_one_scan() -> Result<()> {
+    let create_query = |kind: &str, operator: &str, day: &str| {
+        format!(
+            "SELECT e.*, a.id, b.id FROM (SELECT symbol, min(second) AS first, max(second) AS last FROM trades WHERE {day} GROUP BY ALL) e \
+             ASOF {kind} JOIN quotes a ON e.symbol = a.symbol AND e.first {operator} a.second \
+             ASOF {kind} JOIN quotes b ON e.symbol = b.symbol AND e.last {operator}= b.second"
+        )
+    };
+    let queries =
+        [create_query("", ">", "true"), create_query("LEFT", ">", "day = 6"), create_query("LEFT", "<", "day = 1")];
+    check_on_all_layouts(&queries.each_ref().map(String::as_str)).await?;
+    let stages =
+        list_stages(&create_tick_database(Layout::Sorted, 3000, 0.0).await?, &queries[0], SEVEN_WORKERS).await?;
+    let is_fused =
+        |stage: &String| stage.contains("mode=reduce") && stage.contains("probes=[min > second, max >= second]");
+    assert!(stages.iter().any(is_fused), "{stages:#?}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_stage_of_deferred_rows_also_finishes_an_aggregate_by_its_keys() -> Result<()> {
     let queries = [
         "SELECT t.symbol, count(*), sum(q.id), median(q.id) FROM trades t \

@@ -21,6 +21,7 @@ use crate::distribute::join_filter::{FilteredInput, MAX_SELECTIVITY, MatchCondit
 use crate::distribute::relation::Relation;
 use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::{Distributor, RequiredProperties};
+use crate::physical::asof::are_shifts_of_one_time;
 use crate::row_pipeline::ScanSource;
 
 /// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
@@ -124,7 +125,7 @@ fn list_windows(layout: TimeLayout, rows_per_key: f64) -> impl Iterator<Item = S
 }
 
 impl Distributor {
-    /// Returns `None` unless the left input may be small, or have few keys.
+    /// Returns `None` unless the left input may be small or have few keys, or the probes have unrelated times.
     pub(super) fn join_small_left_input(
         &mut self,
         join: &Join<'_>,
@@ -134,9 +135,10 @@ impl Distributor {
         let row_bytes = estimate_row_bytes(&left.schema());
         let max_row_count = (join.right_row_count / MIN_REDUCTION_RATIO).min(MAX_BROADCAST_LEFT_BYTES / row_bytes);
         let [low_row_count, high_row_count] = self.estimator.estimate_row_range(left)?;
-        if high_row_count <= max_row_count {
+        let times = join.specification.probes.iter().map(|probe| &probe.left_time);
+        if high_row_count <= max_row_count || !are_shifts_of_one_time(times, &left.schema())? {
             let left_rows = self.commit_plan(left)?;
-            return self.reduce_right_input(join, &left_rows, max_row_count).map(Some);
+            return self.reduce_right_input(join, &left_rows, max_row_count.max(high_row_count)).map(Some);
         }
         let condition = join.create_match_condition()?;
         let is_planned = SharedRows::find_in(left).is_some() || !self.can_plan_alternatives();
