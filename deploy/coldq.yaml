@@ -203,6 +203,13 @@ Resources:
                   # All analysts share the workers, so any of them can read these files through a query.
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/data/*
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/manifests/*
+              # `*` matches `/`, so the patterns above also match keys below these directories.
+              - Sid: ProtectUserVersions
+                Effect: Deny
+                Action: s3:PutObject
+                Resource:
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/versions/*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/retained/*
               - Sid: WriteLogs
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]

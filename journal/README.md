@@ -95,6 +95,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Writing tables exactly once](table-writes.md)
 - [Transactions](transactions.md)
 - [Materialized views](materialized-views.md)
+- [Attached catalogs](attached-catalogs.md)
 - [Base files, parts and the scan list](table-parts.md)
 - [Concurrent steps of `table optimize`](concurrent-optimize.md)
 - [The CPU time of `table optimize`](sort-cpu-time.md)

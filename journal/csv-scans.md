@@ -86,3 +86,21 @@ The load differed between these rows, and the three changes of the second were n
 
 One gzip file of 2.2 GB, with 7.9 GB of text and 96 million rows, was loaded into a table of six columns by one worker in 63 s.
 Its resident memory, sampled every 4 s, stayed between 83 and 163 MiB.
+
+## A second look at plain text
+
+The same command with a release build of 1bd77706, on 12 cores of that machine while the other 20 were overloaded, read all columns at 126, 112 and 122 (plain),
+120, 129 and 134 (gzip), and 136, 132 and 128 (Zstandard). All miss the target there.
+
+Plain text costs more because it is divided. In another series on the overloaded cores, one worker read the 330 MB at 139 and 150. Four read it at 115 and 113, and
+twelve at 104 to 106: they were 24 invocations, and fetched 390 MB, since both sides of each cut read 2.25 MiB. In `perf`, splitting takes 28% of the workers' samples,
+string views 20%, numbers 17%, and the threads that start the process and receive bytes 20%.
+
+Two changes gained nothing and were dropped. A test of the kernels alone gave these CPU seconds for the file, alternately, with `opt-level=3`:
+
+| Change | Before | After |
+|---|---|---|
+| Writing the fields' offsets into a slice instead of extending the vector | 0.89, 0.91, 0.91 | 0.95, 0.97, 0.94 |
+| String views from a table of masks, in a loop without calls | 0.51, 0.53, 0.54 | 0.56, 0.58, 0.56 |
+
+What remains is a splitter for whole blocks, which `simd-csv` lacks, and a shorter probe at each cut.

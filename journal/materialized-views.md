@@ -77,6 +77,10 @@ release build of b4c10a7d, three series of four runs. The target is 1.5 s.
 
 The last one misses the target even in its best run: the query took 1.3 s, and the result needs 0.6 s on the client's link after it.
 
+A release build of 1bd77706 under `standard`, on 12 cores without builds, took 0.66 to 0.88 s, 0.81 to 1.26 s and 1.82 to 2.26 s for these three, in six runs on
+2,016,000 other bars of eight columns. The last result had 42 MB and equalled DuckDB's. Its query took 0.86 to 1.40 s and the rest 0.85 to 0.97 s, so only downloading
+before the outcome exists could meet the target.
+
 **The check of the fingerprints.** `--dry-run` of one symbol's day on the 14 TB catalog of `plan-archive`, with nothing stored, the same build, three runs each:
 
 | View | Files | Time | Client CPU |

@@ -25,12 +25,13 @@ DEFINITIONS = [
     "CREATE VIEW other.nested (k, text) AS FROM shared UNION ALL FROM mine.own UNION ALL FROM t",
     "CREATE VIEW mine.hidden AS WITH t AS (SELECT 2 * n AS n FROM t) SELECT t.n, b.source FROM t, own b",
     "CREATE VIEW mine.forms AS -- é\nSELECT 'é', (SELECT max(source) FROM \"T\") AS m, t.n FROM (FROM t SELECT n) t",
+    "CREATE VIEW mine.columns AS SELECT mine.t.source AS a, memory.u.source AS b FROM mine.t, memory.u",
     "CREATE VIEW mine.pivoted AS PIVOT t ON source IN ('mine t') USING sum(n)",
     "CREATE VIEW mine.series AS WITH RECURSIVE r AS (SELECT n FROM t UNION ALL SELECT n + 1 FROM r WHERE n < 3) FROM r",
 ]
 VIEW_NAMES = ["mine.own", "mine.fallback", "mine.main.qualified", "shared", "other.nested", "mine.hidden"]
 QUERIES = [
-    *(f"FROM {name}" for name in [*VIEW_NAMES, "mine.forms", "mine.pivoted", "mine.series"]),
+    *(f"FROM {name}" for name in [*VIEW_NAMES, "mine.forms", "mine.columns", "mine.pivoted", "mine.series"]),
     "SELECT t.source, t.rowid FROM Mine.T",
     "SELECT mine.t.source AS a, memory.t.source AS b, other.main.t.source AS c FROM mine.t, t, other.t",
     "SELECT own.* FROM mine.own",
@@ -99,6 +100,10 @@ def test_names_resolve_as_in_duckdb(defined, sql):
         ("ATTACH '{url}/' AS x", "attached already as `mine`"),
         ("ATTACH '{url}//x' AS x", "doubled slash"),
         ("ATTACH '{url}/catalog/data' AS x", "overlaps"),
+        ("DETACH mine; ATTACH '{url}/catalog/versions' AS x", "overlaps"),
+        ("DETACH mine; CREATE TABLE mine.x AS SELECT 1", "no catalog `mine` is attached"),
+        ('CREATE TABLE "mine.x" AS SELECT 1', "outside the attached catalog"),
+        ("CREATE VIEW main.mine.x AS SELECT 1", "outside the attached catalog"),
         ("ATTACH '{shared}' AS x", "it is COLDQ_URL"),
         ("ATTACH '{shared}/catalog' AS x", "overlaps"),
         ("ATTACH '{shared}/results/x' AS x", "overlaps"),
@@ -140,7 +145,8 @@ def test_stored_view_ignores_a_temporary_table(defined):
 
 
 def test_view_reads_its_own_catalog_under_any_name(catalogs):
-    catalogs.run_sql("CREATE VIEW mine.v AS FROM mine.t")
+    catalogs.run_sql("CREATE VIEW mine.v AS SELECT mine.t.n FROM mine.t WHERE mine.main.t.n > 0")
+    assert catalogs.run_sql("CREATE MATERIALIZED VIEW mine.m PARTITION BY n AS FROM v; FROM mine.m") == ["2"]
     assert catalogs.run_sql(f"DETACH mine; ATTACH '{catalogs.url}' AS x; FROM x.v") == ["2"]
     assert run_sql(catalogs.own, "FROM v") == ["2"]
     assert "does not exist" in catalogs.get_error("DROP TABLE mine.t; FROM mine.v")
@@ -165,9 +171,14 @@ def test_macro_with_two_readings_is_refused(catalogs):
 
 
 def test_shared_name_with_the_catalog_prefix_is_ambiguous(catalogs):
-    assert "another name" in catalogs.get_error("CREATE TABLE memory.mine.t AS SELECT 3 AS n; FROM mine.t")
+    run_sql(catalogs.cloud, 'CREATE TABLE "mine.t" AS SELECT 3 AS n')
     assert "another name" in catalogs.get_error("DROP TABLE mine.t")
     assert run_sql(catalogs.cloud, "FROM mine.t") == ["3"]
+
+
+def test_table_does_not_list_the_files_of_a_catalog(catalogs):
+    assert "mine/catalog/" in get_error(catalogs.cloud, "table", "add", "x", catalogs.url)
+    assert "has no catalog" in catalogs.cloud.run_command("table", "list", "--catalog", catalogs.url + "-typo").stderr
 
 
 def test_records_name_each_pinned_version(catalogs):

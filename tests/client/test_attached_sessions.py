@@ -1,6 +1,10 @@
 """Attached catalogs outlast a text in Python and in the shell."""
 
+import importlib
+
+import pyarrow as pa
 import pytest
+import sqlalchemy
 
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
@@ -34,6 +38,7 @@ def test_transaction_reads_one_version_of_each_catalog(coldq, open_connection):
     assert second.sql("FROM mine.u").to_rows() == [(2,)]
     first.sql("COMMIT")
     assert second.sql("FROM mine.u ORDER BY n").to_rows() == [(1,), (1,), (2,)]
+    assert (second.list_tables(), second.list_tables("mine")) == ({"t": "table"}, {"u": "table"})
     second.sql("DETACH mine")
     with pytest.raises(coldq.Error, match="does not exist"):
         second.sql("FROM mine.u")
@@ -53,7 +58,19 @@ def test_transaction_conflicts_with_a_change_of_what_a_view_reads_in_its_catalog
 
 def test_shell_keeps_an_attachment(installation):
     url = installation.variables["COLDQ_URL"]
-    script = f"ATTACH '{url}/users/alice' AS mine;\nCREATE TABLE mine.t AS SELECT 7 AS n;\nFROM mine.t;\n"
+    script = f"ATTACH '{url}/users/alice' AS mine;\nCREATE TABLE mine.t AS SELECT 7 AS n;\n.tables\nFROM mine.t;\n"
     process = run_proxied_command(installation, lambda request, _: forward_request(request), "shell", stdin_text=script)
     assert process.returncode == 0, process.stderr
     assert process.stdout.split()[-1] == "7"
+    assert "mine.t: n" in process.stdout
+
+
+def test_ibis_and_sqlalchemy_name_an_attached_catalog_as_a_schema(open_connection):
+    connection = open_connection()
+    backend = importlib.import_module("coldq.ibis_backend").Backend()
+    backend.con = connection
+    assert backend.create_table("t", pa.table({"n": [1, 2]}), database="mine").n.sum().execute() == 3
+    engine = sqlalchemy.create_engine("coldq://", creator=lambda: connection)
+    table = sqlalchemy.Table("t", sqlalchemy.MetaData(), schema="mine", autoload_with=engine)
+    with engine.connect() as engine_connection:
+        assert engine_connection.scalar(sqlalchemy.func.sum(table.c.n)) == 3

@@ -47,12 +47,14 @@ def list_statements(role):
 
 
 def is_allowed(role, action, path, is_conditional=False):
-    return any(
-        action in resolve_patterns(statement["Action"])
+    effects = {
+        statement["Effect"]
+        for statement in list_statements(role)
+        if action in resolve_patterns(statement["Action"])
         and any(fnmatchcase(f"arn:aws:s3:::{path}", pattern) for pattern in resolve_patterns(statement["Resource"]))
         and (is_conditional or "Null" not in statement.get("Condition", {}))
-        for statement in list_statements(role)
-    )
+    }
+    return effects == {"Allow"}
 
 
 def enforce_policies(role):
@@ -132,6 +134,7 @@ def test_analyst_maintains_an_own_catalog_and_cannot_change_another(assume_role)
 def test_version_of_another_user_cannot_be_read_or_created(role):
     path = "coldq/users/bob/catalog/versions/1"
     assert not is_allowed(role, "s3:GetObject", path) and not is_allowed(role, "s3:PutObject", path, True)
+    assert not is_allowed(role, "s3:PutObject", f"{path}/catalog/manifests/A", True)
 
 
 def test_analyst_reads_results_and_deletes_them_only_with_the_further_policy(assume_role):

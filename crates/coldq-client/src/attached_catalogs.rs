@@ -15,6 +15,9 @@ use itertools::Itertools;
 
 use crate::{ClientError, Connection, Result};
 
+/// Those under `catalog/`. They identify a catalog that is not attached.
+const CATALOG_DIRECTORY_NAMES: [&str; 4] = ["data", "manifests", "retained", "versions"];
+
 #[derive(Debug, Clone)]
 pub(crate) struct AttachedCatalog {
     /// It ends with `/`, unless its key is empty.
@@ -91,6 +94,13 @@ impl Connection {
         };
         if url.key.split_terminator('/').any(|segment| ["", ".", ".."].contains(&segment) || segment.contains('*')) {
             return refuse("its path has a doubled slash, `.`, `..` or `*`".into());
+        } else if url
+            .key
+            .split('/')
+            .tuple_windows()
+            .any(|(parent, name)| parent == "catalog" && CATALOG_DIRECTORY_NAMES.contains(&name))
+        {
+            return refuse("its path overlaps a directory of another catalog".into());
         } else if url == self.catalog_url {
             return refuse("it is COLDQ_URL, whose catalog has the name `memory`".into());
         } else if let Some((name, _)) = self.attached_catalogs.iter().find(|(_, catalog)| catalog.url == url) {

@@ -190,8 +190,13 @@ impl Connection {
     }
 
     /// Returns each name with `table`, `view` or `temporary`.
-    fn list_tables(&self, py: Python, dataset_version: Option<u64>) -> PyResult<Vec<(String, &'static str)>> {
-        self.runtime.wait_for(py, self.session.list_relations(dataset_version, get_caller()))
+    fn list_tables(
+        &self,
+        py: Python,
+        catalog_name: Option<&str>,
+        dataset_version: Option<u64>,
+    ) -> PyResult<Vec<(String, &'static str)>> {
+        self.runtime.wait_for(py, self.session.list_relations(catalog_name, dataset_version, get_caller()))
     }
 
     fn submit_query(&self, py: Python, statement: &Statement) -> PyResult<String> {

@@ -58,7 +58,7 @@ pub async fn list_tables(runner: &Arc<StatementRunner>, command: CommandGetTable
         let schema = if includes_schemas { description.await.ok() } else { None };
         (name, kind, schema.unwrap_or_else(|| Schema::empty().into()))
     };
-    let relations = runner.session.list_relations(runner.options.dataset_version, None).await?;
+    let relations = runner.session.list_relations(None, runner.options.dataset_version, None).await?;
     let descriptions: Vec<_> =
         relations.into_iter().map(|(name, kind)| describe_relation((name, kind.into()))).collect();
     let mut descriptions = stream::iter(descriptions).buffered(CONCURRENT_PLAN_COUNT);

@@ -5,11 +5,14 @@
 //! in the shared one. A materialized view that can be read uses only objects of its own catalog.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use coldq_catalog::DatasetVersion;
 use datafusion::common::{Result, plan_datafusion_err, plan_err};
+use datafusion::sql::sqlparser::tokenizer::Token;
 
-use crate::parser::scan_tokens;
+use crate::definitions::get_name;
+use crate::parser::{LocatedToken, scan_tokens};
 use crate::references::list_table_paths;
 use crate::{References, TableName, quote_name};
 
@@ -57,17 +60,40 @@ fn has_relation(version: &DatasetVersion, name: &str) -> bool {
     version.find_table(name).is_some() || version.views.contains_key(&name.to_ascii_lowercase())
 }
 
+/// Returns the byte range of `qualifier` and any `main` in each `qualifier.table.column` whose table is in `table_names`.
+fn find_column_qualifiers(tokens: &[LocatedToken], qualifier: &[&str], table_names: &[String]) -> Vec<Range<usize>> {
+    let find_range = |start: usize| {
+        let is_period = |index: usize| tokens.get(index).is_some_and(|next| next.token == Token::Period);
+        let is_qualifier = |part_index: usize, name: &str| {
+            let index = start + 2 * part_index;
+            is_period(index + 1) && tokens[index].get_name().is_some_and(|part| part.eq_ignore_ascii_case(name))
+        };
+        let part_count = qualifier.len() + usize::from(is_qualifier(qualifier.len(), "main"));
+        let is_match = !is_period(start - 1)
+            && qualifier.iter().enumerate().all(|(part_index, name)| is_qualifier(part_index, name))
+            && table_names.iter().any(|name| is_qualifier(part_count, name));
+        is_match.then(|| tokens[start].byte_offset..tokens[start + 2 * part_count].byte_offset)
+    };
+    (1..tokens.len()).filter_map(find_range).collect()
+}
+
 /// Returns the statement `CREATE TEMP VIEW` for `view_name`. Each name in it that `choose_prefix` selects starts with
 /// the returned text instead of the returned number of its parts. The Boolean is true inside a recursive table of that name.
+/// In the name of a column, `new_qualifier` replaces `old_qualifier`.
 fn rewrite_view(
     sql: &str,
     view_name: &str,
+    (old_qualifier, new_qualifier): (&[&str], &str),
     choose_prefix: impl Fn(&TableName, &str, bool) -> Result<Option<(String, usize)>>,
 ) -> Result<String> {
     let tokens = scan_tokens(sql).0;
     let byte_offsets: BTreeMap<_, _> = tokens.iter().map(|token| (token.span.start, token.byte_offset)).collect();
-    let mut edits = BTreeMap::new();
-    for (path, may_be_recursive) in list_table_paths(sql)? {
+    let (paths, mut edits) = (list_table_paths(sql)?, BTreeMap::new());
+    let table_names: Vec<_> = paths.iter().map(|(path, _)| get_name(path)).collect();
+    for range in find_column_qualifiers(&tokens, old_qualifier, &table_names) {
+        edits.insert(range.start, (range.end, format!("{new_qualifier}.")));
+    }
+    for (path, may_be_recursive) in paths {
         let (name, parts) = (TableName::from_path(&path), path.0.iter().filter_map(|part| part.as_ident()));
         let parts: Vec<_> = parts.collect();
         let qualifiers: Vec<_> = parts[..parts.len() - 1].iter().map(|part| part.value.to_ascii_lowercase()).collect();
@@ -90,7 +116,7 @@ fn rewrite_view(
 /// Returns the statement that the catalog `catalog_name` stores for its view `view_name`. It works under any other name
 /// of that catalog.
 pub fn format_stored_view(sql: &str, catalog_name: &str, view_name: &str) -> Result<String> {
-    rewrite_view(sql, view_name, |name, _, _| {
+    rewrite_view(sql, view_name, (&[catalog_name], OWN_CATALOG_QUALIFIER), |name, _, _| {
         let owner = name.attached_key.as_ref().and_then(|key| key.split_once('.'));
         Ok(owner.filter(|(owner, _)| *owner == catalog_name).map(|_| (OWN_CATALOG_QUALIFIER.to_owned(), 1)))
     })
@@ -110,7 +136,8 @@ fn qualify_view(
     if let Some(name) = macro_references.temporary_names.iter().find(|name| has_relation(own, name)) {
         return plan_err!("a shared macro reads `{name}`, which may be `memory.{name}` or `{catalog_name}.{name}`");
     }
-    rewrite_view(sql, key, |name, qualifiers, may_be_recursive| {
+    let own_qualifier: Vec<_> = OWN_CATALOG_QUALIFIER.split('.').collect();
+    rewrite_view(sql, key, (&own_qualifier, &quote_name(catalog_name)), |name, qualifiers, may_be_recursive| {
         let is_own = qualifiers.starts_with(OWN_CATALOG_QUALIFIER)
             || name.temporary_name.is_some() && has_relation(own, &name.shared_name);
         if is_own && may_be_recursive {
@@ -124,7 +151,7 @@ fn qualify_view(
 fn describe_ambiguity(key: &str, catalog_name: &str) -> String {
     format!(
         "`{key}` may name the shared object of that name or one of the attached catalog `{catalog_name}`; attach that \
-         under another name"
+         under another name, or drop the shared object before ATTACH"
     )
 }
 

@@ -78,7 +78,7 @@ pub async fn run_gc_command(
     result_retention: Option<Duration>,
     version_retention: Option<Duration>,
 ) -> Result<()> {
-    let connection = catalog.open_connection()?;
+    let connection = catalog.open_connection().await?;
     if let Some(retention) = result_retention {
         print_message(&format!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result")));
     }

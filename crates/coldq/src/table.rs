@@ -112,7 +112,7 @@ impl IndexOptions {
 }
 
 pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
-    let connection = args.catalog.open_connection()?;
+    let connection = args.catalog.open_connection().await?;
     let catalog = connection.get_catalog();
     match args.command {
         TableCommand::Add { tables, has_plain_files, options } => {

@@ -19,12 +19,15 @@ pub struct CatalogArgs {
 
 impl CatalogArgs {
     /// The versions that the connection commits name the command line.
-    pub fn open_connection(&self) -> Result<Connection> {
+    pub async fn open_connection(&self) -> Result<Connection> {
         let connection = Connection::from_environment()?.with_statement(&format_command_line());
-        Ok(match &self.catalog_url {
-            Some(url) => connection.select_catalog(url)?,
-            None => connection,
-        })
+        let Some(url) = &self.catalog_url else { return Ok(connection) };
+        let connection = connection.select_catalog(url)?;
+        // The command reports an error itself, unless it repairs the catalog.
+        if connection.get_catalog().load_version(None).await.is_ok_and(|version| version.number == 0) {
+            print_message(&format!("warning: `{url}` has no catalog yet"));
+        }
+        Ok(connection)
     }
 }
 

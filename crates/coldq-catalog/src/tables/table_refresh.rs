@@ -18,6 +18,7 @@ use crate::tables::restored_files::WrittenObjects;
 use crate::tables::state::WrittenChanges;
 use crate::tables::table::find_column;
 use crate::tables::table_builder::TableBuilder;
+use crate::versions::written_paths::{find_catalog_root, split_write_path};
 use crate::{
     Catalog, CatalogError, DataFile, DatasetVersion, IndexedFile, MissingFiles, RefreshChoices, ResolveSnapshot,
     Result, SchemaOptions, Snapshot, SnapshotSelection, TableFiles, TableRecord, TableState, locate_file,
@@ -106,6 +107,12 @@ impl RefreshContext<'_> {
         let mut locations = candidates.objects.iter().map(|object| locate_file(&url.bucket, &object.key));
         if locations.any(|location| catalog.is_written(&location) || !names_result && catalog.is_in_result(&location)) {
             return Err(CatalogError::TableContainsCatalog { url: url.clone(), catalog: catalog.root.clone() });
+        }
+        // So may an attached catalog's. A URL inside one write names its files on purpose.
+        let mut other_roots =
+            candidates.objects.iter().filter_map(|object| find_catalog_root(&locate_file(&url.bucket, &object.key)));
+        if let Some(root) = other_roots.next().filter(|_| split_write_path(&url.join("").key).is_none()) {
+            return Err(CatalogError::TableContainsCatalog { url: url.clone(), catalog: root });
         }
         Ok(candidates)
     }

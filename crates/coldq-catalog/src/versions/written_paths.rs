@@ -32,6 +32,12 @@ pub(crate) fn is_written_file(path: &str) -> bool {
         .is_some_and(|(subdirectory, file)| is_hexadecimal(subdirectory, 1) && is_hexadecimal(file, RANDOM_NAME_LENGTH))
 }
 
+/// Returns the root of the catalog that has written the file at `location`, if any has.
+pub(crate) fn find_catalog_root(location: &ObjectLocation) -> Option<ObjectLocation> {
+    let (prefix, _) = location.key.rsplit_once(WRITES_PATH).filter(|_| is_written_file(&location.key))?;
+    Some(ObjectLocation::new(&location.bucket, format!("{prefix}catalog/")))
+}
+
 /// Moves the URL of a written file under `catalog_root`. The key of a user's file is not a URL, and is returned as it is.
 pub(crate) fn relocate_file(catalog_root: &ObjectLocation, key: String) -> String {
     match split_write_path(&key).filter(|_| key.parse::<ObjectLocation>().is_ok()) {

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use coldq_sql::{Attach, Command, ConflictAction, ObjectKind, TableName, check_catalog_name, format_stored_view};
+use coldq_sql::{
+    Attach, Command, ConflictAction, Definition, ObjectKind, TableName, check_catalog_name, format_stored_view,
+    quote_name,
+};
 
 use super::{Session, StatementContext};
 use crate::attached_catalogs::{AttachedCatalog, AttachedCatalogs};
@@ -94,6 +97,22 @@ impl StatementContext<'_> {
         Ok(Some(name.to_owned()))
     }
 
+    /// A shared name that starts with `mine.` would keep all users from attaching a catalog as `mine`.
+    fn check_shared_name(&self, Definition { kind, name, attached_key, is_temporary, .. }: &Definition) -> Result<()> {
+        let Some((prefix, _)) = name.split_once('.').filter(|_| *kind != ObjectKind::Variable) else { return Ok(()) };
+        if self.connection.attached_catalogs.contains_key(&prefix.to_ascii_lowercase()) {
+            create_refusal(format!("cannot create {kind} `{name}` outside the attached catalog `{prefix}`"))
+        } else if attached_key.is_some() && *is_temporary != Some(true) {
+            create_refusal(format!(
+                "cannot create {kind} `{name}`: no catalog `{prefix}` is attached. Run ATTACH first, or write {} for a \
+                 shared {kind} with a dot in its name",
+                quote_name(name)
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
     fn remove_catalog_name(&mut self, name: &mut TableName) -> Result<()> {
         if let Some(own_name) = self.select_catalog_of(name.attached_key.as_deref())? {
             (name.shared_name, name.temporary_name) = (own_name, None);
@@ -112,7 +131,9 @@ impl StatementContext<'_> {
                 insert.table_name.clone_from(&name.shared_name);
             }
             Command::Create(definition) => {
-                let Some(name) = self.select_catalog_of(definition.attached_key.as_deref())? else { return Ok(()) };
+                let Some(name) = self.select_catalog_of(definition.attached_key.as_deref())? else {
+                    return self.check_shared_name(definition);
+                };
                 let catalog_name = self.connection.written_catalog_name.as_deref().unwrap_or_default();
                 if definition.is_temporary == Some(true) {
                     return create_refusal(format!(

@@ -8,6 +8,7 @@ use coldq_sql::Command;
 use datafusion::common::ScalarValue;
 
 use super::{Session, parse_text};
+use crate::attached_catalogs::PinnedVersions;
 use crate::{QueryOptions, QueryWatcher, Result};
 
 /// Returns the number of values that the `?` and `$1` of `sql` need.
@@ -16,23 +17,34 @@ pub fn count_parameters(sql: &str) -> Result<usize> {
 }
 
 impl Session {
-    /// Returns the version that the statements of `caller` read, to list its relations.
-    pub async fn load_version(&self, number: Option<u64>, caller: Option<ThreadId>) -> Result<DatasetVersion> {
-        let connection = self.get_caller_connection(caller);
-        connection.record_reads(ReadSet { has_listing: true, ..ReadSet::default() });
-        Ok(connection.get_catalog().load_version(number).await?)
+    /// Returns the versions that the statements of `caller` read, to list their relations.
+    async fn pin_listed_versions(&self, number: Option<u64>, caller: Option<ThreadId>) -> Result<PinnedVersions> {
+        let mut connection = self.get_caller_connection(caller);
+        connection.attached_catalogs = self.attached_catalogs.lock().clone();
+        for url in connection.attached_catalogs.values().map(|catalog| &catalog.url).chain([&connection.catalog_url]) {
+            connection.with_only_catalog(url.clone()).record_reads(ReadSet { has_listing: true, ..ReadSet::default() });
+        }
+        connection.pin_versions(number, None).await
     }
 
-    /// Returns each name with `table`, `view` or `temporary`.
+    /// Returns the tables and views of all catalogs. The name of an attached one starts with that of its catalog.
+    pub async fn load_version(&self, number: Option<u64>, caller: Option<ThreadId>) -> Result<DatasetVersion> {
+        Ok(self.pin_listed_versions(number, caller).await?.merge_catalogs().version)
+    }
+
+    /// Returns each name with `table`, `view` or `temporary`. With a `catalog_name`, those of that attached catalog, if any.
     pub async fn list_relations(
         &self,
+        catalog_name: Option<&str>,
         dataset_version: Option<u64>,
         caller: Option<ThreadId>,
     ) -> Result<Vec<(String, &'static str)>> {
-        let version = self.load_version(dataset_version, caller).await?;
+        let PinnedVersions { shared, mut attached } = self.pin_listed_versions(dataset_version, caller).await?;
+        let version =
+            catalog_name.map_or(shared, |name| attached.remove(&name.to_ascii_lowercase()).unwrap_or_default());
         let tables = version.tables.into_keys().map(|name| (name, "table"));
         let views = version.views.into_keys().map(|name| (name, "view"));
-        let temporary_names = self.list_temporary_relations().into_iter();
+        let temporary_names = self.list_temporary_relations().into_iter().filter(|_| catalog_name.is_none());
         Ok(tables.chain(views).chain(temporary_names.map(|name| (name, "temporary"))).collect())
     }
 

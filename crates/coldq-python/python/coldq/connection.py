@@ -73,9 +73,9 @@ class Connection:
     def cursor(self) -> Cursor:
         return Cursor(self)
 
-    def list_tables(self) -> dict[str, str]:
-        """Returns `table`, `view` or `temporary` for each name. It launches nothing."""
-        return dict(self._native.list_tables(self._settings.dataset_version))
+    def list_tables(self, catalog: str | None = None) -> dict[str, str]:
+        """Returns `table`, `view` or `temporary` for each name, or each in an attached `catalog`. Launches nothing."""
+        return dict(self._native.list_tables(catalog, self._settings.dataset_version))
 
     def _create_statement(
         self, text: str, params: Parameters, tables: Tables, options: QueryOptions

@@ -101,7 +101,7 @@ class Backend(SQLBackend):
         return str(expressions.table_(name, db=database, quoted=True).sql(self.dialect))
 
     def list_tables(self, *, like: str | None = None, database: Any = None) -> Any:
-        return self._filter_with_like(self.con.list_tables() if database in (None, "main") else [], like)
+        return self._filter_with_like(self.con.list_tables(None if database == "main" else database), like)
 
     def get_schema(self, name: str, *, catalog: str | None = None, database: str | None = None) -> ibis.Schema:
         if name.lower() not in map(str.lower, self.list_tables(database=database)):

@@ -257,7 +257,7 @@ class ColdqDialect(default.DefaultDialect):
         return not dbapi_connection.is_closed
 
     def _list_names(self, connection: Connection, schema: str | None, *table_types: str) -> list[str]:
-        names = connection.connection.list_tables() if schema in (None, DEFAULT_SCHEMA) else {}
+        names = connection.connection.list_tables(None if schema == DEFAULT_SCHEMA else schema)
         return [name for name, table_type in names.items() if table_type in table_types]
 
     def get_schema_names(self, connection: Connection, **options: Any) -> list[str]:
@@ -277,7 +277,8 @@ class ColdqDialect(default.DefaultDialect):
     ) -> list["ReflectedColumn"]:
         if not self.has_table(connection, table_name, schema):
             raise exc.NoSuchTableError(table_name)
-        rows = connection.exec_driver_sql(f"DESCRIBE {self.identifier_preparer.quote_identifier(table_name)}")
+        path = ".".join(self.identifier_preparer.quote_identifier(name) for name in (schema, table_name) if name)
+        rows = connection.exec_driver_sql(f"DESCRIBE {path}")
         return [{"name": row[0], "type": parse_column_type(row[1]), "nullable": True, "default": None} for row in rows]
 
     def get_pk_constraint(self, *arguments: Any, **options: Any) -> "ReflectedPrimaryKeyConstraint":
