@@ -57,3 +57,6 @@ All three added instructions to save misses, and the busy machine was probably s
 
 The sort still holds a task's rows, although sorted files need none: page faults remain 12%. Streaming them needs a restart when the hint proves wrong, since the bounds of a row group with
 several symbols cannot show the order. In arrival order, merging eight venues takes 8% and grouping rows by chunk as much.
+
+The effective spread against the best of eight venues gained nothing: 223 and 226 CPU s on 600 million sorted quotes with default options, against 31 for the plain ASOF join.
+That ratio of 7.3 misses its target of 5. The kernel has 18% of its samples, gathering the eight results 7%, and `greatest` 5%.
