@@ -11,6 +11,8 @@ use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress};
 pub const START_TIMEOUT: Duration = Duration::from_millis(1100).saturating_add(FIRST_INTERVAL);
 /// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
 pub const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
+/// No [`Tolerance`] excuses a later heartbeat. It outlasts a request's timeout and its retry.
+pub const MAX_LATENESS: Duration = Duration::from_secs(12);
 /// A hedged read that takes longer has waited in a queue.
 const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(400);
 /// The queues of a store's nodes differ, and may be growing.
@@ -62,7 +64,9 @@ pub fn classify_worker(observation: Observation, tolerance: Tolerance) -> Verdic
     let is_overdue = |delay, timeout: Duration| delay > (timeout + tolerance.margin) * tolerance.timeout_factor;
     match observation {
         Observation::Starting { delay } if is_overdue(delay, START_TIMEOUT) => Verdict::Silent,
-        Observation::Running { lateness, .. } if is_overdue(lateness, HEARTBEAT_MARGIN) => Verdict::Silent,
+        Observation::Running { lateness, .. } if is_overdue(lateness, HEARTBEAT_MARGIN) || lateness > MAX_LATENESS => {
+            Verdict::Silent
+        }
         Observation::Running { progress, .. } if progress.is_stalled => Verdict::Stalled,
         _ => Verdict::Healthy,
     }

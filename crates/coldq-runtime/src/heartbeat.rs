@@ -26,7 +26,8 @@ pub const MIN_LEASE: Duration = Duration::from_millis(600);
 /// The limit for a healthy worker whose task has no predicted end.
 pub const MAX_UNPREDICTED_LEASE: Duration = Duration::from_millis(2400);
 pub const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(9600);
-const MAX_LEASE_EXPONENT: u8 = 6;
+/// The longest lease is twice [`MAX_RENEWAL_INTERVAL`].
+const MAX_LEASE_EXPONENT: u8 = 5;
 const FLAG_CODE_COUNT: u64 = 16 * 3;
 const LEASE_CODE_COUNT: u64 = MAX_LEASE_EXPONENT as u64 + 1;
 /// The object's size modulo this is the code of the state.

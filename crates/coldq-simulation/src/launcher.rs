@@ -70,6 +70,10 @@ impl FunctionInvoker for Process {
         }
         let max_payload_bytes = world.lock_state().counters.max_payload_bytes.max(payload.len());
         world.lock_state().counters.max_payload_bytes = max_payload_bytes;
+        let max_arrival_delay = world.lock_state().faults.max_call_arrival_delay;
+        if !max_arrival_delay.is_zero() {
+            sleep(world.draw_duration(0.0, max_arrival_delay.as_secs_f64())).await;
+        }
         let rate_delay = self.reserve_invocation();
         self.transfer_bytes(payload.len(), true).await;
         sleep(rate_delay + Duration::from_secs_f64(profile.invoke_latency_ms / 1e3)).await;
@@ -116,6 +120,9 @@ impl FunctionInvoker for Process {
         }
         let response = invocation.await.expect("a worker does not panic");
         let is_function_error = response.is_err();
+        if is_function_error && world.lock_state().faults.are_calls_of_killed_workers_broken {
+            return Err(CloudError::new(CloudErrorKind::Transient, "the launcher node was lost"));
+        }
         Ok(InvokeOutput { payload: response.unwrap_or_else(Bytes::from), is_function_error })
     }
 }

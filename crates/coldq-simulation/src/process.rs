@@ -190,7 +190,8 @@ impl Process {
         let queue_length = self.processor.machine.as_ref().map_or(0, |machine| machine.count_waiting_tasks());
         let mean_seconds = self.world.lock_state().faults.congestion_delay.as_secs_f64() * queue_length as f64;
         let congestion_delay = (mean_seconds > 0.0).then(|| self.world.draw_duration(0.0, 2.0 * mean_seconds));
-        self.connected_at - Instant::now() + congestion_delay.unwrap_or_default()
+        let request_delay = self.world.lock_state().faults.request_delay * u32::from(!self.is_client);
+        self.connected_at - Instant::now() + congestion_delay.unwrap_or_default() + request_delay
     }
 
     pub fn reserve_invocation(&self) -> Duration {

@@ -40,6 +40,12 @@ pub struct Faults {
     /// Each task that waits for a core adds this to the mean latency of the store requests from its machine, as if its
     /// reads filled the machine's link.
     pub congestion_delay: Duration,
+    /// Added to the latency of every store request of a worker.
+    pub request_delay: Duration,
+    /// The caller of a worker that is killed gets a transient error instead of a response, as when a launcher node dies.
+    pub are_calls_of_killed_workers_broken: bool,
+    /// The launcher receives a call up to this long after it was sent, so concurrent calls overtake each other.
+    pub max_call_arrival_delay: Duration,
     /// A worker's store requests get no response during its first 1 to 4 s, as on a new network path.
     pub slow_connection_probability: f64,
     /// Every PUT of a heartbeat, other than the claim of a generation, times out, and stores nothing.

@@ -7,12 +7,14 @@ use std::time::Duration;
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use crate::failure_detector::{HEARTBEAT_MARGIN, Observation, START_TIMEOUT, Tolerance, Verdict, classify_worker};
-use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, MIN_LEASE, WorkerProgress, WorkerState};
+use crate::failure_detector::{
+    HEARTBEAT_MARGIN, MAX_LATENESS, Observation, START_TIMEOUT, Tolerance, Verdict, classify_worker,
+};
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, MAX_RENEWAL_INTERVAL, MIN_LEASE, WorkerProgress, WorkerState};
 use crate::platform::find_median;
 
-/// Added to every timeout once a peer waits for a core. An overloaded machine delays both a worker and its requests,
-/// and may do so before that worker can report it.
+/// Added to every timeout once half of the peers wait for a core. An overloaded machine delays both a worker and its
+/// requests, and may do so before that worker can report it. A few workers wait also on an idle cluster.
 const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
 
 /// Between a supervisor's clock and the store's timestamps, which are in whole seconds.
@@ -31,8 +33,8 @@ const SCHEDULE_DRIFT: Duration = Duration::from_millis(20);
 const MAX_LIST_DELAY_FRACTION: f64 = 0.75;
 /// If many children are silent at once, the cause is more likely the store or the launcher, and timeouts grow by this.
 const COMMON_CAUSE_TIMEOUT_FACTOR: u32 = 8;
-/// A worker that has been silent for this long is replaced without a permit. It outlasts a request's timeout and its retry.
-const CERTAIN_SILENCE: Duration = Duration::from_secs(12);
+/// A broken call explains a late heartbeat better than overload does.
+const MAX_BROKEN_CALL_MARGIN: Duration = Duration::from_secs(2);
 /// A task that is slow on this many workers in a row is slow by itself.
 const MAX_SLOW_GENERATION: u32 = 3;
 /// An object that this many workers in a row cannot read is unreadable for all.
@@ -64,6 +66,8 @@ pub struct Child {
     pub crash_count: u32,
     /// True while a call of this process to the latest generation is open.
     pub is_response_awaited: bool,
+    /// True if that call failed while the worker ran, as when its machine or a launcher node is lost.
+    pub is_call_broken: bool,
     /// True while the supervisor draws a permit for it, or looks for its last commit.
     pub has_pending_request: bool,
     /// True if the supervisor has looked for that commit since the latest heartbeat.
@@ -85,6 +89,7 @@ impl Child {
             refusal_count: 0,
             crash_count: 0,
             is_response_awaited: false,
+            is_call_broken: false,
             has_pending_request: false,
             is_exit_checked: false,
             start_delay: None,
@@ -96,7 +101,7 @@ impl Child {
 
     pub fn start_generation(&mut self, generation: u32) {
         (self.generation, self.progress, self.is_response_awaited) = (generation, WorkerProgress::default(), false);
-        self.phase = Phase::Starting { since: Instant::now() };
+        (self.phase, self.is_call_broken) = (Phase::Starting { since: Instant::now() }, false);
     }
 
     pub fn is_running(&self) -> bool {
@@ -209,8 +214,9 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<(
     // A queue at some nodes of the store delays only a minority, whose heartbeats do arrive.
     let recent_latenesses = children.iter().map(Child::get_recent_lateness);
     let queue_lateness = recent_latenesses.sorted().nth_back(1 + children.len() / 16).unwrap_or_default();
-    let is_contended = conditions.own_progress.is_contended
-        || children.iter().any(|child| child.progress.is_contended && child.is_running());
+    let running_progresses = children.iter().filter(|child| child.is_running()).map(|child| child.progress);
+    let flags = running_progresses.chain([conditions.own_progress]).map(|progress| progress.is_contended).collect_vec();
+    let is_contended = 2 * flags.iter().filter(|&&flag| flag).count() >= flags.len();
     let margin = (queue_lateness * LATENESS_FACTOR).max(CONTENTION_MARGIN * is_contended.into());
     let classify_child = |child: &Child, timeout_factor| {
         let mut tolerance = Tolerance { margin: conditions.extra_margin + margin, timeout_factor };
@@ -220,10 +226,15 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<(
                 tolerance.timeout_factor <<= child.generation.saturating_sub(1).min(3);
                 Observation::Starting { delay: conditions.listed_at - (since + conditions.standby_delay) }
             }
-            Phase::Running { due_at, .. } => Observation::Running {
-                lateness: conditions.listed_at - (due_at + conditions.standby_delay),
-                progress: child.progress,
-            },
+            Phase::Running { mut due_at, .. } => {
+                if child.is_call_broken {
+                    // The rest of a longer lease is a margin too.
+                    due_at -= child.progress.lease.get_duration().saturating_sub(MAX_RENEWAL_INTERVAL);
+                    tolerance = Tolerance { margin: tolerance.margin.min(MAX_BROKEN_CALL_MARGIN), timeout_factor: 1 };
+                }
+                let lateness = conditions.listed_at - (due_at + conditions.standby_delay);
+                Observation::Running { lateness, progress: child.progress }
+            }
             Phase::Refused | Phase::Done => return Verdict::Healthy,
         };
         classify_worker(observation, tolerance)
@@ -253,9 +264,10 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<(
     let is_certain = |child: &Child| {
         let may_have_crashed = !child.is_response_awaited && !conditions.is_standby && !child.progress.is_stalled;
         is_unlaunched(child)
+            || child.is_call_broken && !child.progress.is_stalled
             || may_have_crashed && conditions.extra_margin < CONTENTION_MARGIN && queue_lateness < HEARTBEAT_MARGIN
             || is_slow(child)
-            || child.measure_lateness(conditions.listed_at) > CERTAIN_SILENCE + conditions.extra_margin + margin
+            || child.measure_lateness(conditions.listed_at) > MAX_LATENESS + conditions.extra_margin + margin
     };
     children.iter().positions(is_straggler).map(|index| (index, is_certain(&children[index]))).collect()
 }
@@ -345,15 +357,15 @@ mod tests {
     }
 
     #[test]
-    fn late_heartbeat_is_tolerated_longer_if_a_sibling_waits_for_a_core() {
+    fn late_heartbeat_is_tolerated_longer_if_half_of_the_peers_wait_for_a_core() {
         let now = Instant::now();
         let create_child = |due_at, is_contended| Child {
             phase: Phase::Running { etag: String::new(), due_at },
             progress: WorkerProgress { is_contended, ..WorkerProgress::default() },
             ..Child::new(0, now)
         };
-        for (lateness_ms, is_contended, expected_indices) in
-            [(500, false, vec![(0, false)]), (500, true, vec![]), (900, true, vec![(0, false)])]
+        for (lateness_ms, contended_count, expected_indices) in
+            [(500, 0, vec![(0, false)]), (500, 1, vec![(0, false)]), (500, 2, vec![]), (900, 2, vec![(0, false)])]
         {
             let listed_at = now + Duration::from_millis(lateness_ms);
             let conditions = ListConditions {
@@ -364,7 +376,11 @@ mod tests {
                 is_caller_lost: false,
                 is_standby: true,
             };
-            let children = [create_child(now, false), create_child(listed_at, is_contended)];
+            let children = [
+                create_child(now, false),
+                create_child(listed_at, contended_count > 0),
+                create_child(listed_at, contended_count > 1),
+            ];
             assert_eq!(find_stragglers(&children, &conditions), expected_indices, "lateness_ms={lateness_ms}");
         }
     }

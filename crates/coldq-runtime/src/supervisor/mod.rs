@@ -52,6 +52,10 @@ pub fn get_first_list_delay(plan: &Plan) -> Duration {
     }
 }
 
+fn get_call_interval(parent_index: Option<u32>) -> Duration {
+    if parent_index.is_none() { CLIENT_CALL_INTERVAL } else { WORKER_CALL_INTERVAL }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LaunchMode {
     /// The children have not been launched.
@@ -129,7 +133,7 @@ impl Supervisor {
         mode: LaunchMode,
     ) -> Self {
         let created_at = Instant::now();
-        let call_interval = if parent_index.is_none() { CLIENT_CALL_INTERVAL } else { WORKER_CALL_INTERVAL };
+        let call_interval = get_call_interval(parent_index);
         let children =
             (0..).zip(indices).map(|(child_index, index)| Child::new(index, created_at + call_interval * child_index));
         let state = Mutex::new(State { children: children.collect(), ..State::default() });
@@ -172,7 +176,10 @@ impl Supervisor {
                 && self.query.scratch.acquire_key(&plan.locate_launch_claim(first_index)).await;
         self.state.lock().has_adopted_children = !launches_all && !matches!(self.mode, LaunchMode::Standby { .. });
         if launches_all {
-            events.extend((0..child_count).map(|child_index| self.invoke_child(child_index, 0)));
+            events.extend(self.list_call_delays().into_iter().enumerate().map(|(child_index, delay)| match delay {
+                Duration::ZERO => self.invoke_child(child_index, 0),
+                _ => sleep(delay).then(move |()| self.invoke_child(child_index, 0)).boxed(),
+            }));
             if plan.is_launch_raced && self.parent_index.is_none() {
                 events.extend((0..child_count).map(|child_index| self.invoke_twin(child_index)));
             }
@@ -196,6 +203,21 @@ impl Supervisor {
             }
         }
         SupervisionEnd::ChildrenDone
+    }
+
+    /// Returns the delay of each child's first call.
+    ///
+    /// The launcher admits calls at a limited rate, in the order of their arrival. Concurrent calls overtake each other,
+    /// and one with a subtree has a larger payload. So each of those gets one interval before the next call is sent.
+    fn list_call_delays(&self) -> Vec<Duration> {
+        let (call_interval, mut next_delay) = (get_call_interval(self.parent_index), Duration::ZERO);
+        let get_delay = |child: &Child| {
+            let has_children = !self.query.plan.list_children(Some(child.worker_index)).is_empty();
+            let delay = next_delay;
+            next_delay += call_interval * u32::from(has_children);
+            delay
+        };
+        self.state.lock().children.iter().map(get_delay).collect()
     }
 
     fn handle_event<'a>(&'a self, event: Event, events: &PendingEvents<'a>) -> Option<SupervisionEnd> {
@@ -418,6 +440,7 @@ impl Supervisor {
         // A child whose connection broke after it started keeps running, and its heartbeats show whether it does.
         let child = &mut state.children[child_index];
         child.is_response_awaited &= child.generation != generation;
+        child.is_call_broken |= may_have_started && child.generation == generation && child.is_running();
         if child.generation == generation && matches!(child.phase, Phase::Starting { .. }) {
             child.phase = Phase::Refused;
             let delay = self.query.platform.add_jitter(self.choose_retry_delay(child));

@@ -3,7 +3,7 @@
 //! | Reason | Pieces |
 //! |---|---|
 //! | It has more work than its stage was sized for | As many as the planner would have made tasks of it, if all running peers are like it |
-//! | It is among the last | One for each peer that has committed beyond the first half, shared among the running ones |
+//! | It is among the last | Six for each peer that has committed beyond the first half, shared among the running ones |
 //! | The platform runs its worker slowly | Any number, once a few peers have committed, unless most workers are slow too |
 //!
 //! Waits for a core or for the store are no work. So a wait that the peers share divides nothing until most of them have
@@ -34,6 +34,11 @@ const MIN_GAIN_FACTOR: f64 = 1.25;
 const MIN_WORK_GAIN_FACTORS: [f64; 2] = [1.6, 2.0];
 /// The committed fraction of the peers from which a slow worker is divided. Its helpers then end with the median peer.
 const MIN_FASTER_PEER_FRACTION: f64 = 0.05;
+/// The committed fraction of the peers from which a wait for a core or for the store is taken to be the worker's own.
+const MIN_TAIL_FRACTION: f64 = 0.75;
+/// Few of the running tasks lag, and those that lag most divide first, when few peers have committed. With 1 they get two
+/// to four pieces, which end last. The permits bound the total.
+const PIECES_PER_VACATED_WORKER: f64 = 6.0;
 /// A stage was sized for its tasks' work unless that exceeds the planned duration by this factor.
 const MIN_UNDERESTIMATE_FACTOR: f64 = 1.5;
 /// A task lags its committed peers if its remaining time is this fraction of its age: on a healthy worker, and on a
@@ -68,8 +73,10 @@ struct Conditions {
     sibling_count: Option<u32>,
     /// Its `max_task_count` limits the stage's running tasks and pieces.
     cost_model: CostModel,
-    /// True if the store is congested or most workers are slow, so that helpers would lag too.
+    /// True if most workers are slow, so that helpers would lag too.
     is_delay_shared: bool,
+    /// True if this worker's reads have waited in a queue.
+    is_congested: bool,
     /// The most helpers that the cost limit allows at once.
     affordable_count: u32,
 }
@@ -108,7 +115,9 @@ impl Conditions {
         let work_plan = work_plan.filter(|_| is_worthwhile).map(|plan| SplitPlan { has_local_cause: true, ..plan });
         // The caller repeats a late piece, but a slow helper knows that sooner.
         let is_piece = self.sibling_count.is_some();
-        if is_piece && !estimate.is_slow || self.is_delay_shared {
+        // A wait that most peers have not had is the local machine's, and does not end with their tasks.
+        let is_among_last = committed_fraction >= MIN_TAIL_FRACTION && self.peer_count > 0;
+        if is_piece && !estimate.is_slow || self.is_delay_shared || self.is_congested && !is_among_last {
             return work_plan;
         }
         let is_waiting = !estimate.is_contended && estimate.remaining_seconds > 2.0 * estimate.remaining_work_seconds;
@@ -117,7 +126,7 @@ impl Conditions {
         if !is_lagging || self.peer_count == 0 && !is_waiting {
             return work_plan;
         }
-        let vacated_count = (committed_fraction - 0.5) / (1.0 - committed_fraction);
+        let vacated_count = PIECES_PER_VACATED_WORKER * (committed_fraction - 0.5) / (1.0 - committed_fraction);
         let has_faster_peers = is_piece || committed_fraction >= MIN_FASTER_PEER_FRACTION;
         let allowed_count = if estimate.is_slow && is_far_behind && has_faster_peers {
             f64::INFINITY
@@ -129,7 +138,8 @@ impl Conditions {
         } else {
             vacated_count.ceil().min(f64::from(cost_model.max_task_count) / running_count)
         };
-        let speedup = if estimate.is_contended && !self.can_resume { CONTENTION_FACTOR.into() } else { 1.0 };
+        let speedup =
+            if estimate.is_contended && !self.can_resume && !is_among_last { CONTENTION_FACTOR.into() } else { 1.0 };
         let lag_plan = self.plan_pieces(allowed_count, estimate.remaining_seconds / speedup / MIN_GAIN_FACTOR);
         lag_plan.into_iter().chain(work_plan).max_by_key(|plan| plan.piece_count)
     }
@@ -173,7 +183,7 @@ impl Worker {
             }
             let (mut conditions, checked_at) = (self.describe_conditions(attempt, estimate), Instant::now());
             let Some(best_plan) = conditions.plan_split(1.0) else { continue };
-            next_check_at = checked_at + started_at.elapsed() / if estimate.is_slow { 32 } else { 8 };
+            next_check_at = checked_at + started_at.elapsed() / if estimate.is_slow { 32 } else { 16 };
             if has_peers && (committed_fraction > 0.0 || conditions.plan_split(0.0) != Some(best_plan)) {
                 let fraction =
                     timeout(MAX_CHECK_DURATION, self.measure_committed_fraction(task, !estimate.is_slow)).await;
@@ -264,8 +274,9 @@ impl Worker {
             affordable_count: self.query.count_affordable_helpers(),
             is_delay_shared: match estimate.is_slow {
                 true => self.are_peers_slow.load(Ordering::Relaxed),
-                false => self.is_slowdown_shared() || !compute_congestion_margin(&self.query.platform).is_zero(),
+                false => self.is_slowdown_shared(),
             },
+            is_congested: !estimate.is_slow && !compute_congestion_margin(&self.query.platform).is_zero(),
         }
     }
 }
@@ -302,7 +313,17 @@ mod tests {
     fn wait_is_a_reason_only_after_most_peers_have_committed() {
         let piece_counts =
             [0.0, 0.5, 0.8, 0.99].map(|fraction| count_pieces(199, fraction, create_estimate(12.0, 1.5)));
-        assert_eq!(piece_counts, [0, 0, 2, 6]);
+        assert_eq!(piece_counts, [0, 0, 6, 6]);
+    }
+
+    #[test]
+    fn contended_cell_with_slow_reads_is_divided_once_three_quarters_of_its_peers_have_committed() {
+        let estimate = Estimate { is_contended: true, finished_work_seconds: 1.3, ..create_estimate(2.8, 1.1) };
+        let conditions =
+            Conditions { estimate, is_congested: true, max_piece_count: 8, peer_count: 214, ..Conditions::default() };
+        let piece_counts =
+            [0.7, 0.75, 0.9].map(|fraction| conditions.plan_split(fraction).map(|plan| plan.piece_count));
+        assert_eq!(piece_counts, [None, Some(6), Some(8)]);
     }
 
     #[test]

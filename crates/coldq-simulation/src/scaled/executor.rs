@@ -127,7 +127,10 @@ impl TaskExecutor for ScaledExecutor {
             let positions = self.scan_table(&program, bytes_per_position, &progress).await?;
             metrics.bytes_scanned = ((positions.end - positions.start) as f64 * bytes_per_position) as u64;
             byte_count += metrics.bytes_scanned as f64;
+            let has_first_position = positions.contains(&0);
             let checksums = positions.map(|position| compute_block_checksum(scan.first_block_id + position));
+            // Each piece of a scan reads the whole input, as a join's other side.
+            rows.retain(|_| has_first_position);
             rows.push(MockRow { checksum: sum_checksums(checksums), partition: 0 });
         }
         if !program.is_relay && !rows.is_empty() {

@@ -45,6 +45,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         on_240("e-two-levels", "39", model_large_join()),
         on_240("f-short-tasks", "", model_short_tasks()),
         on_240("g-start", "3.3", model_aggregate(300, 10.0 * GB, 110.0, Division::Resumes)),
+        create("tail-sorted", "3.5", Cluster::UNEVEN_240, model_aggregate(210, 13.0 * GB, 130.0, Division::Repeats)),
+        create("tail-arrival", "6.9", Cluster::UNEVEN_240, model_aggregate(240, 52.0 * GB, 420.0, Division::Repeats)),
+        create("tail-scan", "7.1", Cluster::UNEVEN_240, model_aggregate(360, 131.0 * GB, 440.0, Division::Resumes)),
+        create("tail-chain", "11.1", Cluster::UNEVEN_240, model_join_chain()),
         create("scan-984", "28.6", Cluster::ONE_CORE_984, model_aggregate(2000, 478.0 * GB, 3915.0, Division::Resumes)),
         create("asof-984", "38.0", Cluster::ONE_CORE_984, model_aggregate(1803, 268.0 * GB, 5253.0, Division::Repeats)),
         create("shuffle-984", "over 60", Cluster::ONE_CORE_984, model_large_shuffle()),
@@ -156,6 +160,17 @@ fn model_short_tasks() -> QueryModel {
     QueryModel::new([
         StageModel::new_scan(450, 6.0 * GB, 90.0).with_output(100e6, GB),
         StageModel { is_elastic: false, ..StageModel::new_consumer("aggregate", &[0], 450, 45.0) },
+    ])
+}
+
+/// Three ASOF joins in sequence, each of which scans the quotes.
+fn model_join_chain() -> QueryModel {
+    let join = StageModel { division: Division::Repeats, ..StageModel::new_scan(150, 12.0 * GB, 90.0) };
+    let read_stage = |stage_index| StageModel { input_indices: vec![stage_index], ..join.clone() };
+    QueryModel::new([
+        join.clone().with_output(1e6, 0.02 * GB),
+        read_stage(0).with_output(1e6, 0.02 * GB),
+        read_stage(1),
     ])
 }
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use coldq_runtime::Policy;
-use coldq_simulation::measure_query;
+use coldq_simulation::{Shape, measure_query};
+use tokio::time::sleep;
 
-use crate::{create_builder, run_with_seeds};
+use crate::{build_workload, create_builder, run_with_seeds};
 
 #[test]
 fn pause_is_noticed_as_soon_in_an_old_query_as_in_a_young_one() {
@@ -28,4 +29,45 @@ fn pause_is_noticed_as_soon_in_an_old_query_as_in_a_young_one() {
             "pause_seconds={pause_seconds}: {delays:?}"
         );
     }
+}
+
+/// Slow requests lengthen the workers' leases and the observers' margins. Then a third of the workers are lost at once.
+#[test]
+fn slow_requests_do_not_postpone_the_replacement_of_lost_workers_beyond_the_default_timeout() {
+    let workload = build_workload(Shape::Aggregate, 58, 10.0);
+    for (killed_indices, are_calls_broken) in [(0..20, true), (20..40, true), (0..20, false)] {
+        let latencies = run_with_seeds("fault-free", 8, async |world| {
+            let inject_faults = async {
+                sleep(Duration::from_secs(1)).await;
+                world.change_faults(|faults| faults.request_delay = Duration::from_secs(4));
+                sleep(Duration::from_secs(3)).await;
+                world.change_faults(|faults| faults.request_delay = Duration::ZERO);
+                sleep(Duration::from_secs(5)).await;
+                world.change_faults(|faults| faults.are_calls_of_killed_workers_broken = are_calls_broken);
+                world.kill_workers(killed_indices.clone());
+            };
+            Ok(futures::join!(inject_faults, measure_query(&world, &workload, Policy::default(), false)).1?.latency)
+        });
+        assert!(
+            latencies.iter().all(|&latency| latency < Duration::from_secs(45)),
+            "killed_indices={killed_indices:?}, are_calls_broken={are_calls_broken}: {latencies:?}"
+        );
+    }
+}
+
+#[test]
+fn roots_with_children_are_launched_first_if_concurrent_calls_overtake_each_other() {
+    let workload = build_workload(Shape::Aggregate, 300, 0.1);
+    let measure_mean_launch_time = |max_delay_ms| {
+        let launch_times = run_with_seeds("fault-free", 12, async |world| {
+            world.change_faults(|faults| faults.max_call_arrival_delay = Duration::from_millis(max_delay_ms));
+            Ok(measure_query(&world, &workload, Policy::default(), false).await?.launch_time)
+        });
+        launch_times.iter().sum::<Duration>() / launch_times.len() as u32
+    };
+    let (ordered_time, shuffled_time) = (measure_mean_launch_time(0), measure_mean_launch_time(30));
+    assert!(
+        shuffled_time < ordered_time + Duration::from_millis(100),
+        "{shuffled_time:?}, and {ordered_time:?} in order"
+    );
 }

@@ -218,8 +218,8 @@ fn cost_limit_on_overloaded_machines_stops_a_query_above_80_percent() {
 #[test]
 #[should_panic(expected = "a watchdog started late")]
 fn no_watchdog_starts_long_after_a_query_that_held_every_slot() {
-    let workload = build_workload(Shape::Aggregate, 2, 10.0);
-    let measure_start_delay = |concurrency| {
+    let measure_start_delay = |concurrency, task_seconds| {
+        let workload = build_workload(Shape::Aggregate, 2, task_seconds);
         simulate(create_profile(|profile| profile.launcher.account_concurrency = concurrency), async |world| {
             let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 10) };
             world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?.result?;
@@ -228,8 +228,11 @@ fn no_watchdog_starts_long_after_a_query_that_held_every_slot() {
             Ok(world.list_workers().iter().map(|worker| worker.started_at - end_time).max())
         })
     };
-    assert_eq!(measure_start_delay(100), Some(Duration::ZERO), "control");
-    assert!(measure_start_delay(1) < Some(Duration::from_secs(5)), "a watchdog started late");
+    // The delay depends on where the query's end falls between two of the launcher's retries.
+    for task_seconds in [10.0, 8.0, 18.0] {
+        assert_eq!(measure_start_delay(100, task_seconds), Some(Duration::ZERO), "control");
+        assert!(measure_start_delay(1, task_seconds) < Some(Duration::from_secs(5)), "a watchdog started late");
+    }
 }
 
 /// Known issue: a claim does not show whether its holder has made the call.
