@@ -14,6 +14,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Shared slowdowns and the cost of helpers](helper-accounting.md)
 - [A simulation that can judge a scheduler](scheduler-simulation.md)
 - [The tail of a large scan](tails.md)
+- [Where five-day queries lose time in the runtime](stage-tails.md)
 - [Widths from committed sizes](adaptive-execution.md)
 - [Plans from committed sizes, and tasks of bounded size](plans-from-committed-sizes.md)
 - [Control traffic](control-traffic.md)

@@ -431,3 +431,18 @@ To tell the two apart, repeat these faults with `RUST_LOG=coldq_runtime=debug`, 
 `python -m checks.promises --seed 41 --queries 600 --analysts 8 --partitions --profiles standard reused chaos`, with a release build of 853ce49b, on 32 otherwise idle cores, one run:
 each profile had 672 queries, none failed, and no promise was violated. The slowest took 6.6, 11.7 and 7.7 s. So the timeouts above probably came from the machine's load of 110 to 450.
 That does not explain query 656, and the check has not been repeated on 12 cores beside 20 busy ones.
+
+## On 12 cores beside 20 busy ones
+
+The same command, with release builds, one run each. The machine's load average was 60 to 300.
+
+| Build | Timeouts under `standard`, `reused`, `chaos` | Slowest queries | Verdict |
+|---|---|---|---|
+| 1bd77706 | 7, 5, 3 | 59 s | **Fails** the first two success rates |
+| Without the compute thread's nice levels, and with [the changes for tails](stage-tails.md) | 0, 0, 0 | 37, 35 and 25 s | Passes |
+
+The timeouts were archive queries on one to three workers. One had 1.7 CPU seconds in 55 s. In bursts, over 100 threads were runnable on the 12 cores, and compute threads ran 5 to 12 nice levels below the clients
+and the nodes. Five of those levels were the worker's own, and [had no measured gain](launch.md#2000-workers-on-32-cores). They are gone. The two changes were not run separately.
+
+The second build also ran `--seed 41 --partitions --profiles throttled`, without a violation. One of its 168 queries, on 100 workers, timed out.
+[A bound on detection](bugs/lost-workers-after-slow-reads.md) addresses the join above.
