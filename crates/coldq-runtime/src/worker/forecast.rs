@@ -58,7 +58,8 @@ pub struct Estimate {
     pub finished_work_seconds: f64,
     /// The work before the first scanned row, such as building a hash table.
     pub setup_seconds: f64,
-    /// The fraction of the work that remains if its bytes move at a new worker's burst rate.
+    /// The fraction of the work that remains if its bytes move at a new worker's burst rate. If `is_contended`, only
+    /// CPU time remains.
     pub burst_fraction: f64,
     /// False if `remaining_seconds` is only a guess from the time without progress.
     pub has_rate: bool,
@@ -121,6 +122,9 @@ impl RateHistory {
         let is_slow = stopped_seconds > MIN_STOPPED_FRACTION * seconds;
         let bytes_per_second = if is_slow { BURST_BYTES_PER_SECOND } else { LINK_BYTES_PER_SECOND };
         let work_seconds = sample.compute_work_seconds(&oldest, bytes_per_second).max(f64::EPSILON);
+        // A worker that waits for a core prefetches faster than it scans, so its bytes do not continue at their rate.
+        let is_contended = run_queue_seconds > MIN_CONTENDED_FRACTION * seconds;
+        let burst_bytes_per_second = if is_contended { f64::INFINITY } else { BURST_BYTES_PER_SECOND };
         Estimate {
             running_seconds,
             idle_seconds,
@@ -128,9 +132,9 @@ impl RateHistory {
             remaining_work_seconds: remaining_seconds * work_seconds / seconds,
             finished_work_seconds: sample.compute_work_seconds(&self.first, bytes_per_second),
             setup_seconds: self.setup_seconds.unwrap_or(0.0),
-            burst_fraction: sample.compute_work_seconds(&oldest, BURST_BYTES_PER_SECOND) / work_seconds,
+            burst_fraction: sample.compute_work_seconds(&oldest, burst_bytes_per_second) / work_seconds,
             has_rate: rate_seconds.is_some(),
-            is_contended: run_queue_seconds > MIN_CONTENDED_FRACTION * seconds,
+            is_contended,
             is_slow,
         }
     }

@@ -104,10 +104,12 @@ impl Conditions {
         let task_count = 1.0 + f64::from(self.peer_count) * (1.0 - committed_fraction);
         let running_count = task_count * f64::from(self.sibling_count.unwrap_or(1));
         let work_seconds = (estimate.finished_work_seconds + estimate.remaining_work_seconds) * estimate.burst_fraction;
+        let certain_fraction = if estimate.is_contended { estimate.burst_fraction } else { 1.0 };
         let work_plan = self.plan_pieces(
             f64::from(cost_model.choose_task_count(running_count * work_seconds).min(self.affordable_count))
                 / running_count,
-            estimate.remaining_work_seconds / MIN_WORK_GAIN_FACTORS[usize::from(estimate.is_contended)],
+            estimate.remaining_work_seconds * certain_fraction
+                / MIN_WORK_GAIN_FACTORS[usize::from(estimate.is_contended)],
         );
         let work_plan = work_plan.filter(|_| work_seconds > MIN_UNDERESTIMATE_FACTOR * self.planned_seconds);
         let is_worthwhile = running_count <= MAX_DIVIDING_COUNT
@@ -324,6 +326,27 @@ mod tests {
         let piece_counts =
             [0.7, 0.75, 0.9].map(|fraction| conditions.plan_split(fraction).map(|plan| plan.piece_count));
         assert_eq!(piece_counts, [None, Some(6), Some(8)]);
+    }
+
+    #[test]
+    fn prefetching_worker_that_waits_for_a_core_is_divided_only_for_its_cpu_time() {
+        let piece_counts = [0.8, 8.0].map(|total_cpu_seconds| {
+            let mut history = RateHistory::new(RateSample::default());
+            let estimates = (1..=8).map(|step| {
+                let (seconds, mut counts) = (0.1 * f64::from(step), RateSample::default().counts);
+                counts[0] = WorkCount { completed: 0.2 * seconds, total: total_cpu_seconds };
+                history.add_sample(RateSample {
+                    seconds,
+                    cpu_seconds: 0.2 * seconds,
+                    run_queue_seconds: 0.8 * seconds,
+                    active_seconds: seconds,
+                    received_bytes: if total_cpu_seconds < 1.0 { LINK_BYTES_PER_SECOND * seconds } else { 0.0 },
+                    counts,
+                })
+            });
+            count_pieces(42, 0.0, Vec::from_iter(estimates)[7])
+        });
+        assert!(piece_counts[0] == 0 && piece_counts[1] > 1, "piece_counts={piece_counts:?}");
     }
 
     #[test]
