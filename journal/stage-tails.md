@@ -56,6 +56,13 @@ Saturated clusters gain little and pay more. The permits still limit these helpe
 | `e-two-levels` | 26.1, 24.7 | 0.178, 0.178 |
 | `tail-scan` | 7.3, 6.8 | 0.016, 0.016 |
 
+## Division for work on saturated machines
+
+On 12 real machines of two cores, `realized_spread_by_size` in arrival order took 4.8 s with 43 invocations at 5787e7ef. At 142c2ef1, before the changes above, it took 5.8 and 6.0 s with 66 and 84.
+Its pieces started at 2.0 to 2.4 s, and its median task ended after 3.5 s. That points to the rule for more work than planned, although each task used 0.7 CPU seconds.
+The inferred cause is the prefetch: a worker that waits for a core downloads much faster than it scans, and those bytes were extrapolated over its remaining time.
+Only CPU time now counts for that rule in such a worker. The simulated figures above precede this change.
+
 ## Mechanisms that stay
 
 With `f-short-tasks --shrink 4 --runs 16`, the mean and the p95 are 2.24 and 3.19 s. Without steals of overdue tasks they are 2.41 and 4.18 s, and without the replacement of stragglers 2.76 and 3.74 s.
