@@ -28,4 +28,4 @@ with `--days 1 --threads 1` on one 32-core machine, at a load average of 500.
 | Instructions (Callgrind), `--quotes-per-day 3000000 --symbols 400` | 2.99; 3.01 billion | 3.44; 3.48 billion |
 | CPU seconds of six runs, `--quotes-per-day 20000000` | 3.0 to 3.7; 3.2 to 3.7 | 3.8 to 4.6; 4.1 to 5.0 |
 
-The table writer's CPU time and file sizes with the shorter runs were not measured.
+With the shorter runs, a `COPY` of those 3 million quotes has 0.1 to 0.2% more bytes. Its CPU time was not measured.
