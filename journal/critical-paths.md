@@ -21,7 +21,7 @@ To find kinds instead of examples, 30 further model-written queries of the same 
 
 ## Changes
 
-Each row is one change. Stages are counted by `coldq query EXPLAIN` on 600 million quotes, with `stage_latency_seconds` and `task_size_factor` at a tenth of their defaults, which gives about the real widths.
+Each row is one change, but its last column has all of them: the aggregate or the sort saves one or two of the stages in the first four rows. Files are sorted unless a row says otherwise. Stages are counted by `coldq query EXPLAIN` on 600 million quotes, with `stage_latency_seconds` and `task_size_factor` at a tenth of their defaults, which gives about the real widths.
 
 | Change | Example | Stages before | After |
 |---|---|---|---|
