@@ -166,9 +166,10 @@ def test_real_size_benchmark_alternates_the_clients_and_workers_of_two_binaries(
     )
 
     calls = [line.split() for line in (tmp_path / "calls").read_text().splitlines()]
-    for expected_command in ("query", "worker"):
+    # Workers also index each of the two layouts.
+    for expected_command, pair_count in [("query", 2), ("worker", 4)]:
         names = (name for name, command in calls if command == expected_command)
-        assert [name for name, _ in groupby(names)] == ["old", "new", "old", "new"]
+        assert [name for name, _ in groupby(names)] == ["old", "new"] * pair_count
     rows = json.loads((tmp_path / "report.json").read_text())["queries"]
     assert [(row["binary"], row["runs"], row["unchecked"]) for row in rows] == [("A", 2, 0), ("B", 2, 0)] * 2
     assert all(row[name] > 0 for row in rows for name in ("billed_s", "duckdb_cpu_s", "planning_s", "requests"))
