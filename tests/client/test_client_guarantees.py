@@ -103,7 +103,8 @@ def test_map_with_integer_keys_is_a_json_object(tables):
 @pytest.mark.parametrize("is_timeout", [False, True])
 def test_failed_query_has_statistics_and_a_timeline(tables, endless_sql, tmp_path, is_timeout):
     reports = ["--stats", tmp_path / "stats.json", "--timeline", tmp_path / "timeline.html"]
-    arguments = [endless_sql, "--timeout", 6] if is_timeout else ["SELECT sum(('x' || n)::INT) FROM numbers"]
+    failing_sql = "SELECT sum(('x' || n)::INT) FROM numbers"
+    arguments = [endless_sql, "--workers", 2, "--timeout", 6] if is_timeout else [failing_sql]
     process = tables.run_command("query", *arguments, *reports, check=False)
     assert process.returncode == 1
     assert (tmp_path / "stats.json").exists(), process.stderr
@@ -120,7 +121,8 @@ def test_timeout_that_slow_reads_bring_forward_has_a_timeline(tables, endless_sq
             time.sleep(0.45)
         return forward_request(request)
 
-    arguments = ["query", endless_sql, "--timeout", "6s", "--timeline", tmp_path / "timeline.html"]
+    # The default of 480 workers can keep the first task from starting before the timeout is due.
+    arguments = ["query", endless_sql, "--workers", 2, "--timeout", "6s", "--timeline", tmp_path / "timeline.html"]
     process = run_proxied_command(tables, delay_outcome_read, *arguments)
     assert "did not finish within" in process.stderr
     assert (tmp_path / "timeline.html").exists(), process.stderr
