@@ -305,7 +305,7 @@ def run_with_suspended_commit(cloud, sql):
         return create_s3_error(404, "NoSuchKey") if is_poll else handle_request(request, process)
 
     first_commit, deadlines, stop_times = threading.Semaphore(), [], []
-    process = run_proxied_command(cloud, hide_outcome, "query", "--timeout", 4, sql)
+    process = run_proxied_command(cloud, hide_outcome, "query", "--workers", 2, "--timeout", 4, sql)
     assert process.returncode == 1 and "timeout" in process.stderr, process.stderr
     # A delayed proxy may handle the commit only after the client has exited.
     assert stop_times or "committing that failed: no response" in process.stderr, process.stderr

@@ -111,7 +111,7 @@ open({str(tmp_path / "calls")!r}, "a").write("x")
 print(json.dumps(dict({keys}, Version=1, Expiration=time.strftime("%FT%TZ", time.gmtime(time.time() + 3)))))
 """)
     profile_text = f"credential_process = {sys.executable} {tmp_path}/keys.py"
-    completed, _ = run_with_profile(profile_text, "query", endless_sql, "--timeout", 6)
+    completed, _ = run_with_profile(profile_text, "query", endless_sql, "--workers", 2, "--timeout", 6)
     assert "did not finish within its timeout" in completed.stderr
     assert len((tmp_path / "calls").read_text()) > 1
 
