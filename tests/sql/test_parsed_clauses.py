@@ -66,3 +66,10 @@ def test_inserted_structs_are_matched_by_name_at_every_depth(catalog):
     catalog.run_command("query", "INSERT INTO t SELECT " + columns.format("{'ask': 2, 'bid': 1}"))
     rows = catalog.run_query("SELECT s.quote.bid AS a, l[1].bid AS b FROM t").table.to_pylist()
     assert rows == [{"a": 1, "b": 1}] * 2
+
+
+@pytest.mark.parametrize("lifetime", ["", "TEMP"])
+@pytest.mark.parametrize("rest", ["AS SELECT 1 AS a", "(a) AS SELECT 1"])
+def test_if_not_exists_may_follow_the_name_of_a_view(catalog, lifetime, rest):
+    # With TEMP, this is the statement that earlier releases stored.
+    assert catalog.run_query(f'CREATE {lifetime} view "v" IF NOT EXISTS {rest}; FROM v').table.to_pydict() == {"a": [1]}

@@ -320,6 +320,10 @@ impl CommandParser<'_> {
         }
         let attached_key = TableName::from_parts(&CommandParser { ..*self }.parse_path()?).attached_key;
         let name = self.parse_new_name(kind, is_temporary == Some(true))?;
+        // Earlier releases accepted the clause here too, and stored it in the view's statement.
+        if kind == ObjectKind::View && self.accept_words("if not exists") && on_conflict == ConflictAction::Fail {
+            on_conflict = ConflictAction::Skip;
+        }
         let mut partition_column = None;
         let sql = match kind {
             ObjectKind::MaterializedView if is_temporary == Some(true) => {
