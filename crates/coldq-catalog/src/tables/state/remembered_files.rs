@@ -181,11 +181,12 @@ impl TableState {
             self.iterate_listed_files().filter(|file| file.row_count > 0 && keys.contains(&*file.key)).collect_vec();
         let by_key: HashMap<_, _> = self.iterate_remembered_files().map(|file| (&file.key, file)).collect();
         let by_etag: HashMap<_, _> = self.iterate_remembered_files().map(|file| (&file.etag, file)).collect();
-        let mut matches =
-            files.iter().map(|file| by_key.get(&file.key).or(by_etag.get(&file.etag)).copied()).collect_vec();
+        let identical_files = files.iter().map(|file| by_key.get(&file.key).or(by_etag.get(&file.etag))).collect_vec();
+        let mut is_refused = identical_files.iter().map(Option::is_some).collect_vec();
+        let mut retired_keys = identical_files.iter().flatten().map(|file| &file.key).collect_vec();
         let containers = statistics.select_files(files.iter().map(|file| file.key.as_str()))?;
         for group in self.remembered_files.iter().filter(|group| !group.is_ignored) {
-            let mut indices = matches.iter().positions(Option::is_none).collect_vec();
+            let mut indices = identical_files.iter().positions(Option::is_none).collect_vec();
             for (column, statistics) in statistics.columns.iter().zip(&containers.columns) {
                 if let Some(range) = group.ranges.iter().find(|range| range.name.eq_ignore_ascii_case(&column.name)) {
                     range.retain_overlapping(&mut indices, statistics)?;
@@ -195,25 +196,24 @@ impl TableState {
                 continue;
             }
             let columns = self.list_compared_columns(&group.ranges)?;
-            let remembered = group.files.iter().map(|file| (list_directory_values(&columns, &file.key), file));
-            let remembered = remembered.unique_by(|(values, _)| values.clone()).collect_vec();
-            for index in indices {
-                let values = list_directory_values(&columns, &files[index].key);
-                let may_be_equal = |(left, right): (&Option<String>, &Option<String>)| {
-                    left.is_none() || right.is_none() || left == right
-                };
-                let found =
-                    remembered.iter().find(|(other_values, _)| values.iter().zip(other_values).all(may_be_equal));
-                matches[index] = found.map(|(_, file)| *file);
+            let remembered = group.files.iter().into_group_map_by(|file| list_directory_values(&columns, &file.key));
+            let added =
+                indices.into_iter().into_group_map_by(|&index| list_directory_values(&columns, &files[index].key));
+            let may_be_equal =
+                |(left, right): (&Option<String>, &Option<String>)| left.is_none() || right.is_none() || left == right;
+            for ((values, indices), (other_values, other_files)) in added.iter().cartesian_product(&remembered) {
+                if values.iter().zip(other_values).all(may_be_equal) {
+                    indices.iter().for_each(|&index| is_refused[index] = true);
+                    retired_keys.extend(other_files.iter().map(|file| &file.key));
+                }
             }
         }
-        let pairs = std::iter::zip(files, matches).filter_map(|(file, other)| Some((&file.key, &other?.key)));
-        let (added_keys, retired_keys): (Vec<_>, Vec<_>) = pairs.unzip();
+        let refused_files = std::iter::zip(files, is_refused).filter(|(_, is_refused)| *is_refused);
+        let added_keys = refused_files.map(|(file, _)| &file.key).unique().cloned().collect_vec();
         if added_keys.is_empty() {
             return Ok(());
         }
-        let [added_keys, retired_keys] =
-            [added_keys, retired_keys].map(|keys| keys.into_iter().unique().cloned().collect());
+        let retired_keys = retired_keys.into_iter().sorted().dedup().cloned().collect();
         Err(CatalogError::RetiredRowsReturned { added_keys, retired_keys })
     }
 }

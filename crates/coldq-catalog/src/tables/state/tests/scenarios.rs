@@ -67,6 +67,23 @@ fn replaced_sources_are_refused_until_the_table_may_follow_its_files() -> Result
 }
 
 #[test]
+fn refusal_names_every_retired_file_that_a_new_file_overlaps() -> Result<()> {
+    let mut model = Model::default();
+    for (key, id) in [("day=1/a", 100), ("day=1/b", 101), ("day=2/a", 102)] {
+        model.put_file(key, &[id], DataType::Int32);
+    }
+    model.run_nightly_job(None)?;
+    model.promote_parts(&PartSelection::All)?;
+    model.put_file("day=1/v2", &[101, 100], DataType::Int32);
+    let Err(CatalogError::RetiredRowsReturned { added_keys, retired_keys }) = model.run_nightly_job(None) else {
+        panic!("the refresh was not refused for retired rows");
+    };
+    assert_eq!(added_keys, ["day=1/v2"]);
+    assert_eq!(retired_keys, ["day=1/a", "day=1/b"]);
+    Ok(())
+}
+
+#[test]
 fn retired_rows_return_under_no_name_unless_accepted() -> Result<()> {
     for (key, is_copy) in [("day=1/b", false), ("day=1/v2", false), ("day=2/b", true)] {
         let mut model = create_sorted_table()?;
