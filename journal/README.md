@@ -150,7 +150,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [The baseline](baseline.md)
 - [Measurements of components](component-figures.md)
 - [Figures of `673c5e0` on one machine](one-machine-figures.md)
-- [Three comparisons on one idle machine](one-machine-comparisons.md)
+- [Comparisons on one idle machine](one-machine-comparisons.md)
 - [`ee8a928` against `8e10b77` on an idle machine](adaptive-comparison.md)
 - [The speed cost of the correctness fixes](cost-of-correctness-fixes.md)
 - [The stand-ins on separate machines](real-machines.md)
