@@ -2,7 +2,7 @@
 
 ## Problem
 
-The targets name about 500 cores and 6 billion quotes, and tuning had at most 96 cores. [Performance](../docs/performance.md#480-cores) compares the results with the targets.
+The targets name about 500 cores and 6 billion quotes, and tuning had at most 96 cores. [The summary](#the-summary-at-0c74dba) compares the results with the targets.
 
 ## Method
 
@@ -301,3 +301,48 @@ The last column has the stage with the longest task: its task count, mean and ma
 | `distinct_messages` | sorted-pyarrow | 27.9 | 4.15 | 0.526 | 1287 | 8933 | 513298 | 4002 | 577 | 50966 | 21169 | 1.46 | scan, aggregate: 577 x 10.2 s, at most 15.4 |
 
 The third, `bid_value_distribution` on `arrival-pyarrow`, took 31 s for $0.38. Its result was not kept, so it is unchecked.
+
+## The summary, at 0c74dba
+
+Commit `0c74dba`, which predates task division and waves, on 240 worker machines of two cores, three index machines and a client. Their network uses their cores, and their speed varies by up to a factor of two.
+The data has five days and 5.8 billion quotes, 2.9 billion of them on the last day. A [script](#method) ran the steps of this command:
+
+```sh
+python3 -m benchmarks cluster start load index limits benchmark large-scan analysts optimize collect --hosts ... \
+    --real-size --seed 9 --held-out --layouts sorted-pyarrow arrival-pyarrow --runs 1
+```
+
+None of the 197 queries failed. 196 answers equal DuckDB's, and one was not checked. **Of the 64 open queries, 11 did not run on sorted files and 19 did not run in arrival order.**
+Most of the others ran five at a time, which makes them slower than alone.
+
+| Queries, as sorted and arrival order | Runs | In flight | p50 s | p95 s, target 6 and 15 | Total dollars | Billed over CPU time, target 2.5 |
+|---|---|---|---|---|---|---|
+| Held out, first run at real size | 6, 5 | 1 | 7.8, 9.5 | **18.0, 17.5** | 0.37, 0.37 | **5.1, 3.9** |
+| The other held-out runs | 9, 10 | 3 | 9.9, 9.1 | **19.9, 25.5** | 0.84, 1.17 | **9.2, 7.2** |
+| A seeded sample of the open queries | 43, 43 | 5 | 8.1, 10.0 | **21.7, 28.9** | 2.94, 4.14 | **8.9, 6.5** |
+
+Below, `ee8a928` ran alternately on the same machines. A * marks its figure from an [earlier run](many-machine-figures.md#480-cores-and-1000-machines) on 480 cores, with other queries and files.
+Times are in seconds.
+
+| Measure | Measured | Target | At `ee8a928` | Roofline |
+|---|---|---|---|---|
+| ASOF join of a day (`effective_spread`), `sorted`, 20 runs | p50 3.9, **p95 4.5** | 3 | 4.6, 3.6, 4.5 | 1.2 |
+| The same on `sorted-pyarrow` | **5.6, 5.8, 5.0** | 3 | | 3.3 |
+| Three markouts over 3.6 billion quotes (`markout_curve`), `sorted` | 4.2, 4.2, **5.3** | 5 | 10.6, 6.0, 5.9 | 1.3 |
+| Look-up `symbol_trades_with_quotes`, `sorted-pyarrow` | 0.57, 0.67, 0.60 | no slower | 0.69, 0.55, 0.66 | 0.48 |
+| Look-up `symbol_bars` | **0.55, 0.59, 0.52** | no slower | 0.46, 0.40, 0.47 | 0.48 |
+| A scan of 236 GB, 490 MB per core | 16.7: **29 MB/s per core** | 53 MB/s | timeout of 30 s | 8.8 at the store's rate |
+| Tail of 33 scans above 10 GB that ran alone: median, worst | **1.57, 2.8** | 1.2, 1.6 | 1.85, 5.6* | |
+| Throttled requests of 44 queries that ran alone | 0 | 2% | 5% in that scan; up to 47%* | |
+| Eight analysts, p95 of 40 queries on `sorted-pyarrow` | **17.2** | 15 | 55* | |
+| `quotes_around_largest_trades` among them; 2.7 s in the open sample | **5.9** | 5 | 24 for a similar query* | |
+| Planning, 158 dry runs beside other queries: median, worst | 0.22, **0.85**; six above the target | 0.5 | up to 10.5* | |
+| The most expensive query | $0.53 | $1 | above $5* | |
+| `table optimize` of a day's quotes, 64 GB | **48**, for $1.01 | 30 | no such command | |
+| The look-up and the ASOF join on the optimized tables | 0.59; 3.9 | as on `sorted` | | |
+
+The machines' cores limit large scans. Plain TCP moved 32 GB/s, or 67 MB/s per core, and the store 27 GB/s, both with the cores 84 to 93% busy. The disks read 606 GB/s.
+Workers decode 210 MB per CPU second.
+
+Under `single-partition`, just after the nodes restarted, the ASOF join took 8.9 s for $0.044 on `sorted` ($0.020 under `standard`), and 6.5 s for $0.044 on `sorted-pyarrow` ($0.037).
+The markouts took 4.1 s for an unchanged $0.030. None was throttled. Three shuffles of a day's quotes at once took 20, 28 and 31 s.
