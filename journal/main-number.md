@@ -106,7 +106,7 @@ The distinct count has no outside reference. `SELECT DISTINCT venue_ts, bid` gav
 ## Distance from the roofline
 
 The model is 1 s for the launch, plus the workers' CPU time, 15 ns for each scanned byte and 45 ns for each exchanged one, over 480 cores. The median query takes 2.8 times that on sorted files, and 2.3 times in arrival order.
-On average, workers keep 46 and 61 cores busy. Three sorted queries set the p95; having been read for this note, they should now leave the held-out set before anything is tuned on them.
+On average, workers keep 46 and 61 cores busy. Three sorted queries set the p95. Their timelines were read for this note, so they must leave the held-out set before anything is tuned on them.
 
 | Query | Seconds | Where the time goes |
 |---|---|---|

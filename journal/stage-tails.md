@@ -1,7 +1,7 @@
 # Where five-day queries lose time in the runtime
 
 **Problem.** In the [run on 487 machines](whole-archive.md), 14 queries over five days had medians of 4.7 s on sorted files and 7.9 s in arrival order. The targets are 2.0 and 3.0 s.
-**None of the changes below has run on many machines.** Their gains are simulated.
+The gains below are simulated, and **[the run on 240 machines](main-number.md#against-5787e7ef) did not confirm them,** apart from the launch order's.
 
 ## What the timelines show
 
