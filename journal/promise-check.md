@@ -446,3 +446,66 @@ and the nodes. Five of those levels were the worker's own, and [had no measured 
 
 The second build also ran `--seed 41 --partitions --profiles throttled`, without a violation. One of its 168 queries, on 100 workers, timed out.
 [A bound on detection](bugs/lost-workers-after-slow-reads.md) addresses the join above.
+
+## The independent repeat at d956f4bd
+
+The check was unchanged, and was run by a model that wrote none of the code. A release build had 12 of 32 Xeon cores. Each row ran once, as
+`python -m checks.promises --seed SEED --partitions --profiles PROFILES`, with `--queries 600 --analysts 8` except under `throttled`.
+"Three" is `standard reused chaos`, which run at the same time.
+
+| Seed | Profiles | Use of the other 20 cores | Queries | Node faults | Table writes | Transactions, deletions | Timeouts | Slowest attached query | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 41 | Three | 15% | 2,016 | 41 | 190 | 137, 60 | 1, under `chaos` | 41 s | 0 |
+| 41 | Three | 61% | 2,016 | 42 | 190 | 139, 61 | 1, under `chaos` | 46 s | 0 |
+| 977 | `throttled` | 97% | 168 | 13 | 56 | 32, 21 | 0 | 30 s | 0 |
+| 977 | Three | 47% | 2,016 | 47 | 190 | 110, 76 | 0 | 54 s | 0 |
+
+**All pass, but only `throttled` had 20 busy cores beside it.** The first row was repeated for that reason. The 12 cores were saturated for about
+200 s of each run of three profiles, and the slowest success was within about 1 s of the timeout's commit at 55 s. So the success rates have little margin on 12 cores.
+fc73f04f and 0796fd95, which change the grammar of `CREATE VIEW` and an error message, are later than this build.
+
+Both timeouts were query 647, for a success rate of 99.82% where 99% is required. It is the `levenshtein` aggregate with `--workers 3`, whose 13 CPU seconds are nearly all in one task.
+In the second run it reported 7.8 CPU seconds in 348 worker seconds and 11 invocations, during four node faults. In a successful query of the same SQL, one piece
+had 2.5 s of CPU time and waited 18 s for a core. CPU starvation is therefore the likely cause. The query is detached and has no timeline, and it passed in the section above,
+so a1932478, which divides fewer tasks that wait for a core, is not ruled out.
+
+The sequences ran on four cores that were shared with other work:
+
+| Command | Comparisons | Killed clients | Result |
+|---|---|---|---|
+| `python -m checks.catalogs --first-seed 91000 --sequences 24` | 1,397 | 116 | No violation |
+| `python -m checks.tables --first-seed 92000 --sequences 24` | 757 | 49 | No violation |
+| The five sequences of [table parts](table-parts.md), with and without `table optimize` | 10 | 0 | Six tables equal their files. Four refreshes are refused, and name `--missing-files drop` |
+| The same with `--missing-files drop` | 10 | 0 | All tables equal their files |
+
+### What `checks/promises` covers
+
+| Promise | Checked under node faults | Not checked by it |
+|---|---|---|
+| 1. A single-machine result | Every delivered answer against DuckDB | Over 100 workers. Only 54 of the 6,216 queries are known to have divided a task |
+| 2. One version | The pinned version, old versions, overwritten and deleted files, lake snapshots | Versioned buckets; one version of each attached catalog |
+| 3. A saved result | Killed and detached clients, no partial file, identical rows after a crash of all nodes | Power loss; `result --delete` and `--result-retention`; the watchdog's delays |
+| 4. An answer or an error in time | Deadlines, causes, one outcome, stopped workers after a cancellation | The numbers of attempts; workers' exit 3 s after the deadline or without a store; download timeouts; deadlines of transactions and `DELETE` |
+| 5. Throttling | Answers and deadlines under `throttled` | No success rate is required, so a deadlock would pass as an explicit timeout |
+| Scratch and cost | Empty scratch after `gc`; the cost limit and the invocation bound of a query that runs alone | Empty scratch without `gc`; the accuracy of the reported cost; the bounds for helpers and waves |
+| Versions | Concurrent writers, serial transactions, atomic `DELETE`, a materialized view against its query, `optimize`, `promote`, `restore`, `gc --version-retention` | `ATTACH` and `--catalog`; authors and parameters in the history; backups, mixed histories and `table recover`; `REFRESH MATERIALIZED VIEW` as a statement; restoring a view |
+
+The success rates count only the analysts' queries. Writes need an explicit error and the right effect: 174 of the 418 transactions failed, and the 53 of the first row were all conflicts.
+`checks.catalogs` covers `ATTACH` with killed and paused clients, on one node without node faults. `tests/catalog/` covers backups and mixed histories. No run used several machines or AWS.
+
+### Review of the fault tests that changed from 1bd77706 to ae80399a
+
+No seed or time limit changed.
+
+| Test | Change | Assessment |
+|---|---|---|
+| Four client tests of timeouts | `--workers 2` instead of 480 busy workers | **A lighter workload,** with the same faults and assertions. The two timeline tests required more than the known issues promise. With 480 workers on the 12 cores, three of the four passed 9 of 9 times at d956f4bd and 8 of 9 at 1bd77706, alternately, so the change hides no regression there |
+| Ctrl-C before the editor has read it | Waits for the editor's echo | **Narrower.** The assertions are the same, and the interleaving that failed no longer occurs |
+| Cancellation through Flight SQL | Accepts any `ArrowException` or `OSError` too | **Slightly looser.** The stored status must still be `cancelled` |
+| Random statements in two catalogs, which is new | a1896561 counts comparisons instead of writes to the attached catalog | **Looser than its first version.** It can pass without such a write after the setup. The model is the same |
+| A watchdog that starts late, an expected failure | Tries two more task durations after the first | Stricter once the issue is fixed. Until then any of the three satisfies it |
+| The contention margin; the pieces of a waiting task | New expected values | As exact. They follow deliberate changes of the policy, and the first tests both sides of its threshold |
+| The scaled executor | Counts a scan's exchange input in one piece | Affects only the new scenario `tail-chain` |
+| Index recovery, failure detection, `gc` of attached catalogs | New tests | Stricter. The two new detection tests were not run on the old code |
+| `schedules.rs`, since 5787e7ef | Adds 600 schedules with forced division | Stricter. The 3,000 schedules keep their seeds, generator and thresholds |
+| `format_upgrade.rs` | None since 5787e7ef; two new tests since 75e2dba | Stricter. f646bda9 dropped the restart and the lost nodes from the first of them, and 0fd4ad36 restored both |
