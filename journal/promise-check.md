@@ -509,3 +509,6 @@ No seed or time limit changed.
 | Index recovery, failure detection, `gc` of attached catalogs | New tests | Stricter. The two new detection tests were not run on the old code |
 | `schedules.rs`, since 5787e7ef | Adds 600 schedules with forced division | Stricter. The 3,000 schedules keep their seeds, generator and thresholds |
 | `format_upgrade.rs` | None since 5787e7ef; two new tests since 75e2dba | Stricter. f646bda9 dropped the restart and the lost nodes from the first of them, and 0fd4ad36 restored both |
+
+The race that `test_client_that_resumes…` was suspected of did not appear when the client was stopped across the timeout's due time: it sent its commit in six of six runs. Planning for over 3 s on an overloaded machine would
+also give that test's failure. The test is unchanged.
