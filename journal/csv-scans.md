@@ -104,3 +104,5 @@ Two changes gained nothing and were dropped. A test of the kernels alone gave th
 | String views from a table of masks, in a loop without calls | 0.51, 0.53, 0.54 | 0.56, 0.58, 0.56 |
 
 What remains is a splitter for whole blocks, which `simd-csv` lacks, and a shorter probe at each cut.
+
+At ae80399a, `python -m benchmarks.csv_scan` on 12 cores, beside a test run on the other 20, read all columns at 135, 145 and 107 (plain), 106, 107 and 109 (gzip), and 106, 98 and 102 (Zstandard).
