@@ -15,10 +15,10 @@ use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, TimeUnit};
 use coldq_functions::kernels::calendar::Zone;
 use coldq_functions::kernels::{TimestampFormat, try_cast_array};
-use coldq_functions::types::{VARCHAR, format_type, get_ticks_per_second};
+use coldq_functions::types::{VARCHAR, format_type, get_ticks_per_second, is_zoned};
 
 use crate::format::{Column, Layout, Notation};
-use crate::inference::convert_inferred_texts;
+use crate::inference::{convert_inferred_texts, find_trailing_offset};
 use crate::plain_values::{PlainNumber, parse_date, parse_time, parse_timestamp};
 use crate::records::{Field, trim_spaces};
 use crate::rows::{Rows, format_excerpt};
@@ -53,18 +53,26 @@ impl Layout {
     }
 }
 
-/// `format` may be meant for other columns, so a text that starts with an ISO 8601 date need not match it.
+/// `format` may be meant for other columns, so a text that starts with an ISO 8601 date need not match it. A zone with which
+/// `format` ends, such as a literal `Z`, is kept.
 fn convert_to_iso_texts(texts: &StringArray, format: &str, unit: TimeUnit) -> Result<ArrayRef> {
     let converted = cast(&parse_formatted_texts(texts, format, &DataType::Timestamp(unit, None))?, &DataType::Utf8)?;
     let has_iso_date = |text: &&str| text.as_bytes().get(..10).and_then(parse_date).is_some();
-    let pairs = converted.as_string::<i32>().iter().zip(texts);
-    Ok(Arc::new(pairs.map(|(converted, text)| converted.or(text.filter(has_iso_date))).collect::<StringViewArray>()))
+    let offset = find_trailing_offset(format).unwrap_or_default();
+    let convert_text = |(converted, text): (Option<&str>, Option<&str>)| {
+        converted.map(|converted| format!("{converted}{offset}")).or_else(|| text.filter(has_iso_date).map(Into::into))
+    };
+    Ok(Arc::new(converted.as_string::<i32>().iter().zip(texts).map(convert_text).collect::<StringViewArray>()))
 }
 
-/// Gives NULL for a text that does not match `format`, or has more digits than `data_type`.
+/// Gives NULL for a text that does not match `format`, or has more digits than `data_type`. As in DuckDB, a `DATE` ignores
+/// the text's zone, and a timestamp without a zone ignores a name (`%Z`) but is moved to UTC by an offset (`%z`).
 pub(crate) fn parse_formatted_texts(texts: &StringArray, format: &str, data_type: &DataType) -> Result<ArrayRef> {
+    let ignores_zone = *data_type == DataType::Date32 || !is_zoned(data_type) && format.contains("%Z");
     let format = TimestampFormat::parse(format)?;
-    let instants = texts.iter().map(|text| format.parse_instant(text?));
+    let instants = texts.iter().map(|text| {
+        format.parse_local_time(text?).map(|(local, offset)| if ignores_zone { local } else { local - offset })
+    });
     if *data_type == DataType::Date32 {
         let days = instants.map(|instant| Some(instant?.date_naive().to_epoch_days()));
         return Ok(Arc::new(days.collect::<PrimitiveArray<Date32Type>>()));

@@ -14,6 +14,8 @@ pub(crate) struct Format {
 pub(crate) struct Layout {
     pub delimiter: u8,
     pub field_count: usize,
+    /// The empty fields after `field_count` that each row has, because its writer ends it with a delimiter.
+    pub surplus_field_count: usize,
     pub skipped_line_count: u64,
     /// The trimmed fields of the first record of each file.
     pub header: Option<Vec<String>>,
@@ -21,10 +23,14 @@ pub(crate) struct Layout {
     pub null_strings: Vec<String>,
     /// See [`crate::CsvOptions::drops_padding`].
     pub drops_padding: bool,
-    /// If false, a record that repeats the header is a row like any other.
-    pub is_inferred: bool,
-    /// If false, an inferred layout refuses a repeated header.
+    /// The names by which a later header is recognized: those of `header`, or else the declared ones. May be empty.
+    pub repeated_names: Vec<String>,
+    /// If false, a record with `repeated_names` is refused.
     pub skips_repeated_headers: bool,
+    /// The fields that are declared as numbers, if the files have no header.
+    pub number_field_indices: Vec<usize>,
+    /// True if the sample is inferred, and shows no word such as `Total` to be data.
+    pub refuses_total_row: bool,
     /// The fields without a name, which must be empty.
     pub unnamed_field_indices: Vec<usize>,
 }

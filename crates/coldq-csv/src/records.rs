@@ -65,6 +65,10 @@ impl<'a> Record<'a> {
         self.offsets[0] as usize
     }
 
+    pub fn get_text(self) -> &'a str {
+        &self.text[self.get_offset()..self.offsets[self.count_fields()] as usize - 1]
+    }
+
     #[inline(always)]
     pub fn get_field_range(self, index: usize) -> Range<usize> {
         self.offsets[index] as usize..self.offsets[index + 1] as usize - 1
@@ -82,6 +86,12 @@ impl<'a> Record<'a> {
     /// Whether it has only delimiters and spaces, as spreadsheets save their formatted empty rows.
     pub fn is_blank(self) -> bool {
         self.list_fields().all(|field| trim_spaces(field.0).is_empty())
+    }
+
+    /// Whether the fields after the first `field_count` are empty.
+    #[inline]
+    pub fn has_empty_surplus(self, field_count: usize) -> bool {
+        (field_count..self.count_fields()).all(|index| self.get_field(index).decode_text(true).is_empty())
     }
 
     pub fn create_error(self, predicate: impl Into<String>) -> LineError {

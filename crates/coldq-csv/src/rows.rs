@@ -3,6 +3,7 @@
 use itertools::Itertools;
 
 use crate::format::Layout;
+use crate::inference::{describe_total, find_total_label};
 use crate::records::{Field, Record, RecordReader, trim_spaces};
 use crate::text::{BYTE_ORDER_MARK, LineError, measure_line};
 
@@ -19,13 +20,13 @@ pub(crate) struct Rows<'a> {
     pub consumed_length: usize,
 }
 
-impl Rows<'_> {
-    pub fn keep_first_row(&mut self) {
-        self.offsets.truncate(self.field_count + 1);
+impl<'a> Rows<'a> {
+    pub fn from_offsets(text: &'a str, offsets: Vec<u32>, field_count: usize) -> Self {
+        Self { text, offsets, field_count, has_quotes: true, consumed_length: 0 }
     }
 
     #[inline]
-    pub fn list_records(&self) -> impl ExactSizeIterator<Item = Record<'_>> + Clone {
+    pub fn list_records(&self) -> impl ExactSizeIterator<Item = Record<'_>> + DoubleEndedIterator + Clone {
         self.offsets.chunks_exact(self.field_count + 1).map(|offsets| Record { text: self.text, offsets })
     }
 }
@@ -38,7 +39,7 @@ pub(crate) fn format_excerpt(text: &str) -> String {
 }
 
 fn format_record(record: Record<'_>) -> String {
-    format_excerpt(&record.text[record.get_offset()..record.offsets[record.count_fields()] as usize - 1])
+    format_excerpt(record.get_text())
 }
 
 /// Returns the delimiter of a first line such as `sep=;`, which Excel reads and writes.
@@ -80,6 +81,9 @@ pub(crate) struct RowSplitter {
     /// True if the range ends where the file does.
     has_file_end: bool,
     has_read_trailer: bool,
+    expects_first_record: bool,
+    /// See [`find_total_label`]. It is that of the last row so far.
+    total_label: Option<String>,
 }
 
 impl RowSplitter {
@@ -89,6 +93,8 @@ impl RowSplitter {
             expects_header: has_file_start && layout.header.is_some(),
             has_file_end,
             has_read_trailer: false,
+            expects_first_record: has_file_start,
+            total_label: None,
         }
     }
 
@@ -116,9 +122,14 @@ impl RowSplitter {
                 break;
             }
         }
-        self.check_end(layout, text, reader.offset, is_last_block)?;
         let consumed_length = if self.has_read_trailer { text.len() } else { reader.offset };
-        Ok(Rows { text, offsets, field_count: layout.field_count, has_quotes: reader.has_quotes, consumed_length })
+        let rows =
+            Rows { text, offsets, field_count: layout.field_count, has_quotes: reader.has_quotes, consumed_length };
+        if let Some(record) = rows.list_records().next_back().filter(|_| layout.refuses_total_row) {
+            self.total_label = find_total_label(record);
+        }
+        self.check_end(layout, text, reader.offset, is_last_block)?;
+        Ok(rows)
     }
 
     /// `offset` follows the last record of `text`, or the trailer.
@@ -132,6 +143,8 @@ impl RowSplitter {
             let predicate =
                 format!("is the last, but does not start with the trailer `{trailer}`; the file may be truncated");
             (text.trim_end().len(), predicate)
+        } else if let Some(label) = self.total_label.as_ref().filter(|_| is_last_block && self.has_file_end) {
+            (text.trim_end().len(), describe_total(label))
         } else {
             return Ok(());
         };
@@ -150,31 +163,22 @@ impl RowSplitter {
             return Ok(false);
         }
         let is_empty = |index: usize| record.get_field(index).decode_text(true).is_empty();
-        if field_count < expected_count || !(expected_count..field_count).all(is_empty) {
-            let predicate = format!("has {field_count} fields instead of {expected_count}: {}", format_record(record));
-            return Err(record.create_error(predicate));
+        let describe_field_count = |expected_count: usize| {
+            record.create_error(format!(
+                "has {field_count} fields instead of {expected_count}: {}",
+                format_record(record)
+            ))
+        };
+        if field_count < expected_count || !record.has_empty_surplus(expected_count) {
+            return Err(describe_field_count(expected_count));
         }
         let record = Record { offsets: &record.offsets[..=expected_count], ..record };
-        if let Some(names) = &layout.header {
-            if std::mem::take(&mut self.expects_header) {
-                let describe_names = || {
-                    let expected_names = format_excerpt(&names.join(&char::from(layout.delimiter).to_string()));
-                    format!("has the names {}, but the first file has {expected_names}", format_record(record))
-                };
-                return if list_names(record) == *names {
-                    Ok(false)
-                } else {
-                    Err(record.create_error(describe_names()))
-                };
-            } else if layout.is_inferred && is_header(record, names) {
-                if layout.skips_repeated_headers && list_names(record) == *names {
-                    return Ok(false);
-                }
-                return Err(record.create_error(
-                    "repeats the column names; delete it if the rows below have the same order of columns, or rename a \
-                     column in the first line if it is data",
-                ));
-            }
+        if self.check_header(layout, record)? {
+            return Ok(false);
+        }
+        // An unquoted delimiter in a value leaves the surplus field empty too, if the row's last value is.
+        if field_count != expected_count + layout.surplus_field_count && !record.is_blank() {
+            return Err(describe_field_count(expected_count + layout.surplus_field_count));
         }
         match layout.unnamed_field_indices.iter().find(|&&index| !is_empty(index)) {
             Some(index) => Err(record.create_error(format!(
@@ -184,5 +188,45 @@ impl RowSplitter {
             ))),
             None => Ok(true),
         }
+    }
+
+    /// Returns true if `record` is a header. The check is the same whichever columns the statement reads.
+    #[inline]
+    fn check_header(&mut self, layout: &Layout, record: Record<'_>) -> Result<bool, LineError> {
+        let names = &layout.repeated_names;
+        let is_word = |&index: &usize| {
+            let text = record.get_field(index).decode_text(true);
+            text.starts_with(char::is_alphabetic) && !layout.is_null_string(&text) && text.parse::<f64>().is_err()
+        };
+        let is_first_record = std::mem::take(&mut self.expects_first_record);
+        let predicate = if std::mem::take(&mut self.expects_header) {
+            if list_names(record) == *names {
+                return Ok(true);
+            }
+            let expected_names = format_excerpt(&names.join(&char::from(layout.delimiter).to_string()));
+            format!("has the names {}, but the first file has {expected_names}", format_record(record))
+        } else if is_header(record, names) {
+            let is_equal = |(text, name): (&String, &String)| match layout.header {
+                Some(_) => text == name,
+                None => text.eq_ignore_ascii_case(name),
+            };
+            if layout.skips_repeated_headers && list_names(record).iter().zip(names).all(is_equal) {
+                return Ok(true);
+            }
+            "repeats the column names; delete it if the rows below have the same order of columns, or rename a column \
+             in the first line if it is data"
+                .to_owned()
+        } else if is_first_record
+            && !layout.number_field_indices.is_empty()
+            && layout.number_field_indices.iter().all(is_word)
+        {
+            format!(
+                "has words in place of all numbers: {}; if it is a header, give `columns` its names",
+                format_record(record)
+            )
+        } else {
+            return Ok(false);
+        };
+        Err(record.create_error(predicate))
     }
 }

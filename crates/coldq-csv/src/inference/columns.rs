@@ -17,11 +17,11 @@ use crate::format::Notation;
 const UTC_NAMES: &str = r"[Zz]|UTC|GMT|\+0000 UTC|Z\[UTC\]";
 
 /// A column gets the first type whose pattern matches all its values. A number with a leading zero is an identifier
-/// and stays text.
+/// and stays text, as does a leap second, which no type holds.
 static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
     let date = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
     let create_timestamps = |unit: TimeUnit, digit_count: u8| {
-        let time = format!(r"[T ][0-9]{{2}}:[0-9]{{2}}(:[0-9]{{2}}(\.[0-9]{{1,{digit_count}}})?)?");
+        let time = format!(r"[T ][0-9]{{2}}:[0-9]{{2}}(:[0-5][0-9](\.[0-9]{{1,{digit_count}}})?)?");
         [
             (DataType::Timestamp(unit, None), format!("{date}({time})?")),
             (
@@ -37,14 +37,20 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
             DataType::Float64,
             r"(?i)[+-]?(((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)(e[+-]?[0-9]{1,3})?|nan|inf|infinity)".to_owned(),
         ),
-        (DataType::Time64(TimeUnit::Microsecond), r"[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\.[0-9]{1,6})?)?".to_owned()),
-        (DataType::Time64(TimeUnit::Nanosecond), r"[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\.[0-9]{1,9})?)?".to_owned()),
+        (DataType::Time64(TimeUnit::Microsecond), r"[0-9]{1,2}:[0-9]{2}(:[0-5][0-9](\.[0-9]{1,6})?)?".to_owned()),
+        (DataType::Time64(TimeUnit::Nanosecond), r"[0-9]{1,2}:[0-9]{2}(:[0-5][0-9](\.[0-9]{1,9})?)?".to_owned()),
         (DataType::Date32, date.to_owned()),
     ];
     itertools::chain!(patterns, create_timestamps(TimeUnit::Microsecond, 6), create_timestamps(TimeUnit::Nanosecond, 9))
         .map(|(data_type, pattern)| (data_type, compile_pattern(&pattern)))
         .collect()
 });
+/// Such as the CUSIP `92343E102`. No program prints a number in that form.
+static ALPHANUMERIC_CODE: LazyLock<Regex> = LazyLock::new(|| compile_pattern("[0-9]{3,}[eE][0-9]+"));
+static PHONE_NUMBER: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\+[0-9]{7,15}"));
+static TIME_RANGE: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(".{10} ([0-9]{2}:[0-9]{2}) ?-([0-9]{2}:[0-9]{2})"));
+static TRAILING_OFFSET: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r".*[^%]([+-][0-9]{2}(?::?[0-9]{2})?)"));
 static REGIONAL_DATE: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern("([0-9]{1,2})([/.-])([0-9]{1,2})[/.-]([0-9]{4}|[0-9]{2})(?: ([0-9]{1,2})(:.*))?"));
 static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})( ?[Z+-].*)?"));
@@ -145,6 +151,27 @@ fn normalize_timestamp(text: &str) -> String {
     WITHOUT_SECONDS.replace(&UTC_SUFFIX.replace(text, "Z"), "$1:00$2").into_owned()
 }
 
+/// Returns the offset or the name of UTC with which a format of `strptime` ends, in ISO 8601.
+pub fn find_trailing_offset(format: &str) -> Option<&str> {
+    let offset = TRAILING_OFFSET.captures(format).and_then(|captures| captures.get(1));
+    if UTC_SUFFIX.is_match(format) { Some("Z") } else { offset.map(|offset| offset.as_str()) }
+}
+
+/// Whether `texts`, which match the pattern of `data_type`, may as well be codes, phone numbers or time ranges.
+fn has_textual_reading(texts: &StringArray, data_type: &DataType) -> bool {
+    let values = || texts.iter().flatten();
+    match data_type {
+        DataType::Int64 => {
+            values().any(|text| PHONE_NUMBER.is_match(text)) && !values().any(|text| text.starts_with('-'))
+        }
+        DataType::Float64 => values().any(|text| ALPHANUMERIC_CODE.is_match(text)),
+        DataType::Timestamp(_, Some(_)) => {
+            values().all(|text| TIME_RANGE.captures(text).is_some_and(|range| range[1] < range[2]))
+        }
+        _ => false,
+    }
+}
+
 fn try_cast(texts: &StringArray, data_type: &DataType) -> Option<ArrayRef> {
     cast_with_options(texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
 }
@@ -175,6 +202,9 @@ fn cast_texts(texts: &StringArray) -> Result<Option<ArrayRef>> {
     let has_digits = texts.value_data().iter().any(u8::is_ascii_digit);
     let mut patterns = TYPE_PATTERNS.iter().filter(|(data_type, _)| has_digits || !data_type.is_floating());
     let Some((data_type, _)) = patterns.find(|(_, pattern)| matches_all(pattern, texts)) else { return Ok(None) };
+    if has_textual_reading(texts, data_type) {
+        return Ok(None);
+    }
     let texts = match data_type {
         DataType::Timestamp(..) => &map_texts(texts, |text| Some(normalize_timestamp(text))),
         _ => texts,
@@ -269,7 +299,7 @@ pub fn convert_inferred_texts(texts: &StringArray, notation: &Notation, data_typ
     };
     let (_, pattern) = TYPE_PATTERNS.iter().find(|(other, _)| *other == widest_type).expect("the type was inferred");
     let is_exact = |text: &str| match *data_type {
-        DataType::Float64 => !is_rounded_integer(text),
+        DataType::Float64 => !is_rounded_integer(text) && !ALPHANUMERIC_CODE.is_match(text),
         DataType::Decimal128(_, scale) => {
             !text.contains(char::is_alphabetic) && text.split_once('.').unwrap_or_default().1.len() <= scale as usize
         }

@@ -1,6 +1,7 @@
 //! Finds the delimiter and the header, and refuses a layout that has two plausible readings.
 
 use anyhow::{Context, Result, bail, ensure};
+use coldq_functions::types::VARCHAR;
 use itertools::Itertools;
 
 use super::Sample;
@@ -8,13 +9,14 @@ use super::columns::is_typed_value;
 use crate::CsvOptions;
 use crate::format::Layout;
 use crate::records::{Record, RecordReader};
-use crate::rows::{is_header, list_names, parse_delimiter_line};
+use crate::rows::{Rows, is_header, list_names, parse_delimiter_line};
 use crate::text::{LineError, measure_line};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const SURPLUS_SAMPLE_ROW_COUNT: usize = 100;
 const DELIMITER_ADVICE: &str = "or name the delimiter in a first line such as `sep=,` or with `delim` of read_csv";
 
-impl Sample<'_> {
+impl<'a> Sample<'a> {
     /// Maps the records that are not blank. The first error is the last item.
     fn map_records<T>(
         &self,
@@ -36,6 +38,16 @@ impl Sample<'_> {
             }
         };
         std::iter::from_fn(read_record).take_while_inclusive(Result::is_ok)
+    }
+
+    /// Returns the first record that is not blank, whether it is a header or a row, unless it is the trailer.
+    pub(super) fn split_first_record(&self, layout: &Layout) -> Result<Rows<'a>, LineError> {
+        let copy_offsets = |record: Record<'_>| {
+            let is_trailer = layout.trailer.as_ref().is_some_and(|trailer| record.get_text().starts_with(trailer));
+            record.offsets.get(..=layout.field_count).filter(|_| !is_trailer).unwrap_or_default().to_vec()
+        };
+        let offsets = self.map_records(layout.delimiter, copy_offsets).next().transpose()?;
+        Ok(Rows::from_offsets(self.text, offsets.unwrap_or_default(), layout.field_count))
     }
 
     /// Returns the delimiter that gives the first record the most fields.
@@ -67,7 +79,7 @@ impl Sample<'_> {
 }
 
 /// Where `options` has columns and does not say whether there is a header, a first line with other names is no header.
-pub(super) fn infer_layout(options: &CsvOptions, sample: &Sample<'_>) -> Result<Layout> {
+pub(super) fn infer_layout(options: &CsvOptions, sample: &Sample<'_>, samples: &[Sample<'_>]) -> Result<Layout> {
     let named_delimiter = options.delimiter.or(parse_delimiter_line(sample.text));
     let delimiter = named_delimiter.map_or_else(|| sample.detect_delimiter(), Ok)?;
     let declared_names = options.columns.iter().flatten().map(|(name, _)| name.clone()).collect_vec();
@@ -75,7 +87,8 @@ pub(super) fn infer_layout(options: &CsvOptions, sample: &Sample<'_>) -> Result<
     let first_record = records.next().transpose()?;
     let (field_count, header) = if options.columns.is_none() {
         let (names, _) = first_record.context("it is empty")?;
-        if let (None, Some(name)) = (options.has_header, names.iter().find(|name| is_typed_value(name))) {
+        let is_value = |name: &&String| is_typed_value(name) || !name.is_empty() && options.null_strings.contains(name);
+        if let (None, Some(name)) = (options.has_header, names.iter().find(is_value)) {
             bail!("its first line has the value `{name}`, but must name the columns, unless read_csv gets `header`");
         }
         (names.len(), options.has_header.unwrap_or(true).then_some(names))
@@ -95,16 +108,34 @@ pub(super) fn infer_layout(options: &CsvOptions, sample: &Sample<'_>) -> Result<
     let is_inferred = options.columns.is_none();
     // pandas writes its index as a first column without a name.
     let unnamed_indices = header.iter().flatten().positions(String::is_empty).filter(|&index| is_inferred && index > 0);
+    let declared_types = || options.columns.iter().flatten().map(|(_, data_type)| data_type);
+    let has_declared_values = declared_types().any(|data_type| *data_type != VARCHAR);
+    // Among columns of text, `header = false` is the only way to read a row that has the columns' names.
+    let has_only_rows = options.has_header == Some(false) && !has_declared_values;
+    let number_indices = declared_types().positions(|data_type| data_type.is_numeric() && header.is_none());
+    let count_surplus_fields = |sample: &Sample<'_>| {
+        let counts = sample.map_records(delimiter, |record| {
+            let is_trailer = options.trailer.as_ref().is_some_and(|trailer| record.get_text().starts_with(trailer));
+            record
+                .count_fields()
+                .checked_sub(field_count)
+                .filter(|_| !is_trailer && record.has_empty_surplus(field_count))
+        });
+        counts.skip(usize::from(header.is_some())).take(SURPLUS_SAMPLE_ROW_COUNT).flatten().flatten().min()
+    };
     Ok(Layout {
         delimiter,
         field_count,
+        surplus_field_count: samples.iter().filter_map(count_surplus_fields).min().unwrap_or(0),
+        repeated_names: if has_only_rows { Vec::new() } else { header.as_ref().unwrap_or(&declared_names).clone() },
+        number_field_indices: number_indices.collect(),
         skipped_line_count: options.skipped_line_count,
         unnamed_field_indices: unnamed_indices.collect(),
         header,
         trailer: options.trailer.clone(),
         null_strings: options.null_strings.clone(),
         drops_padding: options.drops_padding,
-        is_inferred,
-        skips_repeated_headers: true,
+        skips_repeated_headers: is_inferred || has_declared_values,
+        refuses_total_row: false,
     })
 }

@@ -15,11 +15,12 @@ use coldq_functions::kernels::calendar::Zone;
 use coldq_functions::types::{DATE, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR};
 use itertools::Itertools;
 
-pub(crate) use self::columns::convert_inferred_texts;
 use self::columns::parse_column;
+pub(crate) use self::columns::{convert_inferred_texts, find_trailing_offset};
 use self::layout::infer_layout;
 use self::numbers::NumberFormat;
-use self::totals::{check_group_sums, check_totals};
+use self::totals::{check_group_sums, check_totals, has_total_label};
+pub(crate) use self::totals::{describe_total, find_total_label};
 use crate::conversion::{ColumnBlock, parse_formatted_texts};
 use crate::format::{Column, Format, Layout, Notation};
 use crate::records::Record;
@@ -60,7 +61,7 @@ pub(crate) fn infer_format(options: &CsvOptions, samples: &[Sample<'_>]) -> Resu
     }
     let first_sample =
         samples.iter().find_or_first(|sample| !sample.text.trim().is_empty()).copied().unwrap_or_default();
-    let layout = infer_layout(options, &first_sample).map_err(|error| first_sample.locate_error(error))?;
+    let layout = infer_layout(options, &first_sample, samples).map_err(|error| first_sample.locate_error(error))?;
     let format = match &options.columns {
         None => infer_columns(options, layout, samples)?,
         Some(columns) => {
@@ -71,26 +72,32 @@ pub(crate) fn infer_format(options: &CsvOptions, samples: &[Sample<'_>]) -> Resu
             Format { layout, columns: columns.collect() }
         }
     };
-    if options.has_header.is_none() && format.layout.header.is_some() == starts_with_values(&format, &first_sample)? {
+    if options.has_header.is_none() && has_ambiguous_first_line(&format, &first_sample)? {
         let error = anyhow!("its first line may be a header or a row; pass `header = true` or `header = false`");
         return Err(first_sample.locate_error(error));
     }
     Ok(format)
 }
 
-/// Whether the first record, if there is one, has a value of its column's type, and that is not text.
-fn starts_with_values(format: &Format, sample: &Sample<'_>) -> Result<bool> {
-    let layout = Layout { header: None, ..format.layout.clone() };
-    let (mut rows, zone) = (sample.split_rows(&layout)?, Zone::parse(UTC)?);
-    rows.keep_first_row();
+/// A header has no value of a column's type, other than text. A row has such a value, and no field that its type refuses.
+fn has_ambiguous_first_line(format: &Format, sample: &Sample<'_>) -> Result<bool> {
+    let layout = &format.layout;
+    let rows = sample.split_first_record(layout).map_err(|error| sample.locate_error(error))?;
+    if rows.list_records().len() == 0 {
+        return Ok(false);
+    }
+    let zone = Zone::parse(UTC)?;
+    let convert_field = |column: &Column| ColumnBlock { layout, column, rows: &rows }.convert_fields(&zone);
     let has_value = |column: &Column| {
-        let values = ColumnBlock { layout: &layout, column, rows: &rows }.convert_fields(&zone);
         // A name such as `t` or `inf` is also a `BOOLEAN` or a `DOUBLE`.
-        let is_word =
-            format.layout.header.as_ref().is_some_and(|names| !names[column.field_index].contains(char::is_numeric));
-        column.data_type != VARCHAR && !is_word && values.is_ok_and(|values| values.null_count() == 0)
+        let is_word = layout.header.as_ref().is_some_and(|names| !names[column.field_index].contains(char::is_numeric));
+        column.data_type != VARCHAR && !is_word && convert_field(column).is_ok_and(|values| values.null_count() == 0)
     };
-    Ok(rows.list_records().len() == 0 || format.columns.iter().any(has_value))
+    let has_values = format.columns.iter().any(has_value);
+    Ok(match layout.header {
+        Some(_) => has_values,
+        None => !has_values || format.columns.iter().any(|column| convert_field(column).is_err()),
+    })
 }
 
 fn declare_column(options: &CsvOptions, name: &str, data_type: &DataType, field_index: usize) -> Column {
@@ -209,6 +216,7 @@ fn infer_columns(options: &CsvOptions, mut layout: Layout, samples: &[Sample<'_>
         check_for_totals(rows, &texts, &values).map_err(|error| sample.locate_error(error))?;
         start += row_count;
     }
+    layout.refuses_total_row = !all_texts.iter().any(has_total_label);
     // In a single column, or among columns of text, the names may be data.
     layout.skips_repeated_headers = columns.len() > 1 && columns.iter().any(|column| column.data_type != VARCHAR);
     Ok(Format { layout, columns })

@@ -1,9 +1,13 @@
 //! Decides whether the separators in a CSV file's numbers mean thousands or decimals.
+//!
+//! Invariant: a separator means thousands only if a single value shows it, such as `1,234.5`, because one stray value among
+//! `101.250` and `99.875` would otherwise multiply them by 1,000. A point that could separate decimals means thousands only
+//! in a file that semicolons delimit, as spreadsheets do where the comma separates decimals.
 
 use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use arrow::array::StringArray;
 use regex::Regex;
 
@@ -45,6 +49,11 @@ enum NumberStyle {
 
 fn classify_numbers(texts: &StringArray) -> Option<NumberStyle> {
     let values = || texts.iter().flatten();
+    let shows_groups = values().any(|text| text.matches(is_separator).count() > 1);
+    let has_both_separators = [',', '.'].iter().all(|&separator| values().any(|text| text.contains(separator)));
+    if has_both_separators && !shows_groups {
+        return None;
+    }
     Some(match (matches_all(&DECIMAL_POINT, texts), matches_all(&DECIMAL_COMMA, texts)) {
         (true, true) if values().any(|text| text.contains([',', '.'])) => NumberStyle::Ambiguous,
         // `110'165` may be a price in 32nds.
@@ -90,8 +99,8 @@ fn check_single_notation(texts: &StringArray) -> Result<()> {
             "`{example}` may be a negative number or a code; save numbers as -1234.5, or use a Parquet file for codes"
         );
     }
-    if let Some(comma_example) = values().find(|text| text.contains(',') && !DECIMAL_POINT.is_match(text))
-        && let Some(point_example) = values().find(|text| text.contains('.') && !DECIMAL_COMMA.is_match(text))
+    if let Some(comma_example) = values().find(|text| text.contains(','))
+        && let Some(point_example) = values().find(|text| text.contains('.') && text != &comma_example)
     {
         bail!("`{comma_example}` and `{point_example}` have different decimal separators; save numbers as 1234.5");
     }
@@ -122,55 +131,46 @@ impl NumberFormat {
         else {
             return Ok(None);
         };
-        let has_points = self.styles.contains(&NumberStyle::DecimalPoint);
-        let has_trailing_points = self.styles.contains(&NumberStyle::TrailingPoint);
-        let has_grouped_commas = self.styles.contains(&NumberStyle::GroupedDecimalComma);
-        let has_commas = self.styles.contains(&NumberStyle::DecimalComma);
-        let is_comma_in_column = values().any(|text| text.contains(','));
-        // Spreadsheets delimit by semicolons where the comma separates decimals.
-        let is_semicolon = self.delimiter == ';';
-        let decimal_separator = match style {
-            NumberStyle::DecimalPoint | NumberStyle::Integer => '.',
-            NumberStyle::GroupedDecimalComma => ',',
-            NumberStyle::DottedGroups if !has_points && (has_grouped_commas || is_semicolon) => ',',
-            NumberStyle::DottedGroups | NumberStyle::TrailingPoint => return Ok(None),
-            NumberStyle::DecimalComma | NumberStyle::Ambiguous if has_grouped_commas && !has_points => ',',
-            NumberStyle::DecimalComma if self.delimiter == ',' && (has_points || has_trailing_points) => {
+        let has_style = |style| self.styles.contains(&style);
+        let (has_points, has_grouped_commas) =
+            (has_style(NumberStyle::DecimalPoint), has_style(NumberStyle::GroupedDecimalComma));
+        let has_commas = has_grouped_commas || has_style(NumberStyle::DecimalComma);
+        let is_regional = self.delimiter == ';' && !has_points;
+        // Such as `101.250`, which every other reader takes for a decimal.
+        let dotted_example = values().find(|text| text.contains('.') && DECIMAL_POINT.is_match(text));
+        let describe_ambiguity = |example: &str, reason: &str| {
+            anyhow!(
+                "the separator of `{example}` may mean thousands or decimals{reason}; save numbers as 1234.5, with \
+                 commas between fields"
+            )
+        };
+        let decimal_separator = match (style, dotted_example) {
+            (NumberStyle::DecimalPoint | NumberStyle::Integer, _) => '.',
+            (NumberStyle::GroupedDecimalComma, Some(example)) if !is_regional => {
+                return Err(describe_ambiguity(example, ""));
+            }
+            (NumberStyle::GroupedDecimalComma, _) => ',',
+            (NumberStyle::DottedGroups, _) if is_regional => ',',
+            (NumberStyle::DottedGroups | NumberStyle::TrailingPoint, _) => return Ok(None),
+            (NumberStyle::DecimalComma, _) if !has_points && (has_grouped_commas || self.delimiter != ',') => ',',
+            (NumberStyle::DecimalComma, _)
+                if self.delimiter == ',' && (has_points || has_style(NumberStyle::TrailingPoint)) =>
+            {
                 return Ok(None);
             }
-            NumberStyle::DecimalComma if self.delimiter == ',' => {
+            (NumberStyle::DecimalComma, _) => {
                 bail!("`{example}` may be a number or a list; save numbers as 1234.5, or use a Parquet file for lists")
             }
-            NumberStyle::DecimalComma if !has_points => ',',
-            NumberStyle::DecimalComma => bail!(
-                "`{example}` may be a number or a list, since another column has decimal points; save numbers as \
-                 1234.5, with commas between fields"
-            ),
-            NumberStyle::Ambiguous
-                if is_semicolon && has_commas && !has_points && values().all(|text| !text.contains('.')) =>
-            {
-                ','
+            (NumberStyle::Ambiguous, None) if is_regional && has_commas => ',',
+            (NumberStyle::Ambiguous, Some(_)) if is_regional && has_grouped_commas => ',',
+            (NumberStyle::Ambiguous, Some(_)) if has_commas && !has_points => {
+                return Err(describe_ambiguity(example, ", since another column may have decimal commas"));
             }
-            NumberStyle::Ambiguous if !is_comma_in_column && !has_points && has_commas && self.delimiter == ',' => {
-                bail!(
-                    "the separator of `{example}` may mean thousands or decimals, since another column may have decimal \
-                 commas; remove the thousands separators, or give one number a fourth decimal"
-                )
+            (NumberStyle::Ambiguous, _) if self.has_dotted_dates && !has_points && self.delimiter != ',' => {
+                return Err(describe_ambiguity(example, " in a file with dates such as 15.01.2026"));
             }
-            NumberStyle::Ambiguous if !has_points && self.has_dotted_dates && self.delimiter != ',' => bail!(
-                "the separator of `{example}` may mean thousands or decimals in a file with dates such as \
-                 15.01.2026; save numbers as 1234.5, with commas between fields"
-            ),
-            NumberStyle::Ambiguous
-                if !is_comma_in_column
-                    && (self.delimiter == ',' || !is_semicolon && !has_commas && !has_grouped_commas) =>
-            {
-                '.'
-            }
-            NumberStyle::Ambiguous => bail!(
-                "the separator of `{example}` may mean thousands or decimals; save numbers as 1234.5, with commas \
-                 between fields"
-            ),
+            (NumberStyle::Ambiguous, Some(_)) if self.delimiter == ',' || self.delimiter != ';' && !has_commas => '.',
+            (NumberStyle::Ambiguous, _) => return Err(describe_ambiguity(example, "")),
         };
         Ok(Some(decimal_separator))
     }

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use regex::Regex;
 
 use super::columns::compile_pattern;
+use crate::records::Record;
 use crate::text::LineError;
 
 static TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i:(grand |sub-?)?totals?|sum:) ?:?|Sum"));
@@ -18,21 +19,31 @@ static TEXT_WITH_TOTAL: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"(?is)((sub)?totals?|sum)\b.*|.*\b((sub)?totals?|sum)\W*"));
 const RELATIVE_TOLERANCE: f64 = 1e-9;
 
-fn describe_total(line_number: u64, label: &str) -> LineError {
-    let predicate = format!(
+pub fn describe_total(label: &str) -> String {
+    format!(
         "is a row of totals, to judge by `{label}`; delete it, or if it is data, use a Parquet file or `columns` of read_csv"
-    );
-    LineError { line_number, predicate }
+    )
 }
 
-/// A name such as `Total` may be data. So it is a label only before empty fields, beside a field that no other row
-/// leaves empty, or if it occurs once in its column, beside a number in the first or the last complete row.
+pub fn has_total_label(texts: &StringArray) -> bool {
+    texts.iter().flatten().any(|text| TOTAL_LABEL.is_match(text))
+}
+
+/// Returns the label of a `record` that has a number and a word such as `Total`.
+pub fn find_total_label(record: Record<'_>) -> Option<String> {
+    let texts = || record.list_fields().map(|field| field.decode_text(true));
+    let label = texts().find(|text| TOTAL_LABEL.is_match(text))?;
+    texts().any(|text| text.contains(|character: char| character.is_ascii_digit())).then(|| label.into_owned())
+}
+
+/// A name such as `Total` may be data. So it is a label only beside a field that no other row leaves empty, or if it
+/// occurs once in its column, beside a number in the first or the last row, or the last complete one.
 pub fn check_totals(columns: &[StringArray], line_numbers: &[u64]) -> Result<(), LineError> {
     let is_complete = |&row_index: &usize| {
         columns.iter().all(|column| column.is_valid(row_index) || column.null_count() == column.len())
     };
     let last_complete_index = (0..line_numbers.len()).rfind(is_complete);
-    for (column_index, column) in columns.iter().enumerate() {
+    for column in columns {
         let is_label = |text: Option<&str>| {
             text.is_some_and(|text| TOTAL_LABEL.is_match(text) || GROUP_TOTAL_LABEL.is_match(text))
         };
@@ -45,17 +56,17 @@ pub fn check_totals(columns: &[StringArray], line_numbers: &[u64]) -> Result<(),
         let label_count =
             row_indices.iter().filter(|&&row_index| TOTAL_LABEL.is_match(column.value(row_index))).count();
         for &row_index in &row_indices {
-            let is_empty = |column: &StringArray| column.is_null(row_index);
             let is_number = |column: &StringArray| {
-                !is_empty(column) && column.value(row_index).contains(|character: char| character.is_ascii_digit())
+                column.is_valid(row_index)
+                    && column.value(row_index).contains(|character: char| character.is_ascii_digit())
             };
-            let is_sparse = columns[..column_index].iter().all(is_empty) && columns.iter().any(is_empty);
             let is_outermost =
                 row_index == 0 || row_index + 1 == column.len() || Some(row_index) == last_complete_index;
             let (label, has_number) = (column.value(row_index), columns.iter().any(is_number));
-            let is_total = TOTAL_LABEL.is_match(label) && (is_sparse || label_count == 1 && is_outermost && has_number);
+            let is_total =
+                TOTAL_LABEL.is_match(label) && (has_own_empty_field || label_count == 1 && is_outermost && has_number);
             if is_total || has_number && (has_own_empty_field || QUALIFIED_TOTAL_LABEL.is_match(label)) {
-                return Err(describe_total(line_numbers[row_index], label));
+                return Err(LineError { line_number: line_numbers[row_index], predicate: describe_total(label) });
             }
         }
     }
@@ -96,7 +107,10 @@ pub fn check_group_sums(columns: &[ArrayRef], line_numbers: &[u64]) -> Result<()
             let is_row_number = values.iter().tuple_windows().all(|(previous, next)| (next - previous).abs() == 1.0);
             let rows = values.into_iter().zip(has_labels.iter().copied());
             if !is_row_number && (has_group_sums(rows.clone()) || has_several_labels && has_group_sums(rows.rev())) {
-                return Err(describe_total(line_numbers[row_index], texts.value(row_index)));
+                return Err(LineError {
+                    line_number: line_numbers[row_index],
+                    predicate: describe_total(texts.value(row_index)),
+                });
             }
         }
     }

@@ -161,6 +161,11 @@ impl TimestampFormat {
 
     /// A text without a zone is in UTC.
     pub fn parse_instant(&self, text: &str) -> Option<DateTime<Utc>> {
+        self.parse_local_time(text).map(|(local, offset)| local - offset)
+    }
+
+    /// Returns the date and time as they are written, and their offset from UTC.
+    pub fn parse_local_time(&self, text: &str) -> Option<(DateTime<Utc>, TimeDelta)> {
         let (mut fields, mut scanner) = (Fields::default(), Scanner(text));
         for item in &self.0 {
             match *item {
@@ -171,7 +176,7 @@ impl TimestampFormat {
         }
         let local = fields.resolve_date().filter(|_| scanner.0.is_empty())?.and_time(fields.resolve_time()?).and_utc();
         let offset = fields.zone.map_or(fields.offset_seconds, |zone| zone.get_local_offset(local.timestamp()));
-        Some(local - TimeDelta::seconds(offset))
+        Some((local, TimeDelta::seconds(offset)))
     }
 }
 
