@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     CloudConfig, ConfigError, FunctionInvoker, HedgingStore, LambdaClient, MeteredStore, ObjectStore, RequestMeter,
-    RetryPolicy, RetryingStore, S3Client, StoreClock,
+    RetryPolicy, RetryingStore, S3Client, StoreClock, draw_system_random,
 };
 
 /// Creating it opens no connection. Use it from one Tokio runtime.
@@ -27,7 +27,7 @@ impl Cloud {
         let meter = Arc::new(RequestMeter::default());
         let client = Arc::new(S3Client::new(config).with_meter(meter.clone()));
         let store_clock = client.get_store_clock();
-        let store = wrap_store(client.clone(), meter.clone(), rand::random());
+        let store = wrap_store(client.clone(), meter.clone(), draw_system_random());
         (Self { store, invoker: Arc::new(LambdaClient::new(config)), meter, store_clock }, client)
     }
 
@@ -35,7 +35,7 @@ impl Cloud {
     pub fn with_new_meter(&self, client: &S3Client) -> (Self, Arc<S3Client>) {
         let meter = Arc::new(RequestMeter::default());
         let client = Arc::new(client.clone().with_meter(meter.clone()));
-        let store = wrap_store(client.clone(), meter.clone(), rand::random());
+        let store = wrap_store(client.clone(), meter.clone(), draw_system_random());
         (Self { store, meter, ..self.clone() }, client)
     }
 

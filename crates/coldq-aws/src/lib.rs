@@ -34,6 +34,7 @@ mod s3_xml;
 mod storage_class;
 mod store;
 mod store_clock;
+mod system_random;
 mod tls;
 mod unix_time;
 
@@ -61,4 +62,5 @@ pub use s3::S3Client;
 pub use storage_class::StorageClass;
 pub use store::{GetOptions, GetOutput, ListPage, ObjectStore, ObjectSummary, PutMode, TransferProgress};
 pub use store_clock::StoreClock;
+pub use system_random::{SYSTEM_RNG, draw_system_random};
 pub use unix_time::convert_to_unix_ms;

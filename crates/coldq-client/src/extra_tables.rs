@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, convert_to_unix_ms};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, convert_to_unix_ms, draw_system_random};
 use coldq_catalog::{
     CatalogError, DatasetVersion, Deadline, ReadSet, SchemaOptions, index_objects, index_urls, map_footers,
 };
@@ -256,7 +256,7 @@ impl Connection {
 
     /// Adds the objects to `uploads` before it writes them. `files` is not empty.
     async fn upload_files(&self, files: Vec<Bytes>, uploads: &mut Uploads) -> Result<Vec<(ObjectLocation, String)>> {
-        let upload_id = QueryId::new(convert_to_unix_ms(SystemTime::now()), rand::random());
+        let upload_id = QueryId::new(convert_to_unix_ms(SystemTime::now()), draw_system_random());
         let prefix = self.deployment.locate_scratch_prefix(upload_id.get_random_bits());
         let locations =
             (0..files.len()).map(|index| prefix.join(&format!("{upload_id}.{index}.parquet"))).collect_vec();

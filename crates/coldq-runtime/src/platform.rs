@@ -8,13 +8,13 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use coldq_aws::{
     Cloud, CloudError, CloudErrorKind, Creation, FunctionInvoker, GetOptions, GetOutput, ObjectLocation, ObjectStore,
-    ObjectSummary, PutMode, RequestMeter, StoreClock, convert_to_unix_ms, create_with_retries,
+    ObjectSummary, PutMode, RequestMeter, SYSTEM_RNG, StoreClock, convert_to_unix_ms, create_with_retries,
 };
 use coldq_protocol::schedule::OutputSummary;
 use coldq_protocol::{StageOutput, Usage};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -41,7 +41,7 @@ pub struct Platform {
     pub(crate) scale_summary: fn(&StageOutput, &mut OutputSummary),
     /// Returns Unix time in ms. Skew between machines affects timeouts and statistics, never a result.
     clock: Arc<dyn Fn() -> u64 + Send + Sync>,
-    pub(crate) rng: Arc<Mutex<StdRng>>,
+    pub(crate) rng: Arc<Mutex<dyn Rng + Send>>,
     /// How long the requests below are repeated after retryable errors.
     pub(crate) retry_timeout: Duration,
     /// The requests below that the service has answered.
@@ -64,7 +64,7 @@ impl Platform {
             run_queue_meter: Arc::new(|| Duration::ZERO),
             scale_summary: |_, _| {},
             clock: Arc::new(|| convert_to_unix_ms(SystemTime::now())),
-            rng: Arc::new(Mutex::new(StdRng::from_rng(&mut rand::rng()))),
+            rng: Arc::new(Mutex::new(SYSTEM_RNG)),
             retry_timeout: Duration::MAX,
             response_count: Arc::default(),
             request_counts: Arc::default(),

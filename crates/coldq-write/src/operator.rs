@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, draw_system_random};
 use coldq_catalog::{CatalogError, IndexedFile, PinnedObject, index_object};
 use coldq_fragment::{
     BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record, wrap_task_error,
@@ -74,7 +74,8 @@ impl FileSink {
     }
 
     async fn store_file(&self, store: &dyn ObjectStore, file: EncodedFile) -> Result<WrittenFile> {
-        let name = format!("{:x}/{:032x}.parquet", rand::random_range(0..SUBDIRECTORY_COUNT), rand::random::<u128>());
+        let name =
+            format!("{:x}/{:032x}.parquet", rand::random_range(0..SUBDIRECTORY_COUNT), draw_system_random::<u128>());
         let (location, size) = (self.directory.join(&name), file.bytes.len() as u64);
         let upload_and_index = async {
             let etag = store.create_unique_object(&location, vec![file.bytes]).await?;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_aws::{Creation, CreationFailure, PutMode, create_with_retries};
+use coldq_aws::{Creation, CreationFailure, PutMode, create_with_retries, draw_system_random};
 use itertools::Itertools;
 use tokio::time::{sleep, timeout};
 
@@ -31,7 +31,7 @@ const BACKOFFS_PER_TIMEOUT: u32 = 8;
 fn choose_backoff(earlier_conflict_count: u32, deadline: &Deadline) -> Duration {
     let remaining_time = deadline.timeout.saturating_sub(deadline.start_time.elapsed());
     let limit = INITIAL_BACKOFF.saturating_mul(2_u32.saturating_pow(earlier_conflict_count));
-    limit.min(MAX_BACKOFF).min(remaining_time / BACKOFFS_PER_TIMEOUT).mul_f64(rand::random())
+    limit.min(MAX_BACKOFF).min(remaining_time / BACKOFFS_PER_TIMEOUT).mul_f64(draw_system_random())
 }
 
 impl Catalog {

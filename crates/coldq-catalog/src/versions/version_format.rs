@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldq_aws::ObjectLocation;
+use coldq_aws::{ObjectLocation, draw_system_random};
 use prost::Message;
 
 use crate::encoding::{compress_bytes, decompress_bytes};
@@ -112,7 +112,7 @@ pub(super) fn encode_version(version: &DatasetVersion) -> Result<Bytes> {
         required_features: features.into_iter().flatten().map(str::to_owned).collect(),
         number: version.number,
         created_unix_ms: version.created_unix_ms,
-        nonce: rand::random(),
+        nonce: draw_system_random(),
         author: version.author.clone(),
         statement: version.statement.clone(),
         ancestor_hashes: hashes.map(|(&number, hash)| (number, hash.to_be_bytes().to_vec())).collect(),

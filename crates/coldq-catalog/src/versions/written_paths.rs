@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use coldq_aws::ObjectLocation;
+use coldq_aws::{ObjectLocation, draw_system_random};
 
 use crate::manifests::manifest::ManifestStorage;
 use crate::{Catalog, DatasetVersion, TableRecord};
@@ -59,7 +59,7 @@ impl Catalog {
     }
 
     pub fn create_write_directory(&self) -> ObjectLocation {
-        self.locate_writes().join(&format!("{:032x}/", rand::random::<u128>()))
+        self.locate_writes().join(&format!("{:032x}/", draw_system_random::<u128>()))
     }
 
     /// Returns the directory of this catalog's write that `location` belongs to.

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
+use coldq_aws::draw_system_random;
 use coldq_encoding::{SubstitutedType, encode_parameter, get_substituted_types};
 use coldq_functions::types::format_type;
 use coldq_sql::{
@@ -135,7 +136,7 @@ impl StatementContext<'_> {
                 }
                 None => ScalarValue::Null,
             };
-            let name = format!("{VARIABLE_PARAMETER_PREFIX}{:x}", rand::random::<u64>());
+            let name = format!("{VARIABLE_PARAMETER_PREFIX}{:x}", draw_system_random::<u64>());
             let substituted_types = get_substituted_types(result.get_schema()?.field(0)).into_iter();
             let zoned_mask: String = substituted_types
                 .map(|leaf| if leaf == Some(SubstitutedType::ZonedTime) { '1' } else { '0' })

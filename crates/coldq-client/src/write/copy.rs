@@ -1,6 +1,6 @@
 //! `COPY ... TO 's3://...'`: one query writes the files, and a second one uploads those that the first committed.
 
-use coldq_aws::ObjectLocation;
+use coldq_aws::{ObjectLocation, draw_system_random};
 use coldq_catalog::{PinnedObject, find_enclosing_logs};
 use coldq_protocol::Usage;
 use coldq_sql::{CopyTo, quote_name};
@@ -105,7 +105,8 @@ impl StatementContext<'_> {
         }
         let (connection, deadline) = (&self.connection.with_new_meter(), write.deadline.clone());
         // Names sort after those of earlier statements.
-        let file_stem = format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), rand::random::<u32>());
+        let file_stem =
+            format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), draw_system_random::<u32>());
         let (locations, sources) = destination.assign_files(&write.files, &file_stem)?;
         let spent_dollars = write.result.report.statistics.cost_dollars;
         self.check_publication_cost(spent_dollars, locations.len())?;

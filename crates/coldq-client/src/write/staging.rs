@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldq_aws::{GetOptions, MultipartUpload, ObjectLocation, ObjectSummary};
+use coldq_aws::{GetOptions, MultipartUpload, ObjectLocation, ObjectSummary, draw_system_random};
 use coldq_catalog::Deadline;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -22,7 +22,9 @@ impl Connection {
     }
 
     pub(super) fn create_staging_directory(&self) -> ObjectLocation {
-        self.deployment.locate_result_prefix().join(&format!("{DIRECTORY_NAME_PREFIX}{:032x}/", rand::random::<u128>()))
+        self.deployment
+            .locate_result_prefix()
+            .join(&format!("{DIRECTORY_NAME_PREFIX}{:032x}/", draw_system_random::<u128>()))
     }
 
     /// Stores `uploads`, so that `gc` aborts them if the client is killed. Their parts are billed, and no listing shows them.

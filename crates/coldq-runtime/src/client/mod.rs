@@ -163,6 +163,10 @@ impl QueryClient {
                     Err(RuntimeError::Cloud(_)) if !error.is_retryable() => return Err(error.into()),
                     outcome => outcome?,
                 };
+                // The outcome may be the other query's. If that still ran, it has now failed instead of mixing their tasks.
+                if error.kind == CloudErrorKind::PreconditionFailed {
+                    return Err(error.into());
+                }
                 outcome.result.as_ref().map_err(Clone::clone)?;
                 // A result without a record cannot be read again.
                 let stored = limit_submission(
@@ -274,7 +278,7 @@ async fn limit_submission(
     }
 }
 
-/// The caller bounds the duration.
+/// The caller bounds the duration. The error is `PreconditionFailed` if another query has the same ID.
 async fn store_record(query: &Query, record: &QueryRecord, input_query_ids: &[QueryId]) -> Result<(), CloudError> {
     let plan = &query.plan;
     let blobs = if plan.blob_layout.is_stored() { Default::default() } else { query.payload.blobs.clone() };
@@ -286,7 +290,14 @@ async fn store_record(query: &Query, record: &QueryRecord, input_query_ids: &[Qu
         input_query_ids: input_query_ids.to_vec(),
     });
     let platform = query.platform.with_retry_timeout(Duration::MAX);
-    platform.create_unique_object(&plan.deployment.locate_record(plan.query_id), record_body).await.map(drop)
+    let (location, chunks) = (plan.deployment.locate_record(plan.query_id), [record_body]);
+    match platform.retry_request(|| platform.store.create_object(&location, chunks.to_vec(), None)).await? {
+        Some(stored) if stored.body != chunks[0] => Err(CloudError::new(
+            CloudErrorKind::PreconditionFailed,
+            format!("{location} is the record of another query; submit this query again"),
+        )),
+        _ => Ok(()),
+    }
 }
 
 async fn store_scratch(query: &Query, blob_parts: Vec<Vec<Bytes>>) -> Result<(), CloudError> {

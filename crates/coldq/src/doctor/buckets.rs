@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use coldq_aws::{CloudError, GetOptions, ObjectLocation, ObjectStore, convert_to_unix_ms};
+use coldq_aws::{CloudError, GetOptions, ObjectLocation, ObjectStore, convert_to_unix_ms, draw_system_random};
 use coldq_protocol::{Deployment, QueryId};
 
 use super::finding::{CheckResult, Problem, combine_checks};
@@ -48,7 +48,7 @@ pub(super) async fn check_catalog_writes(store: &dyn ObjectStore, catalog_root: 
 async fn probe_conditional_create(store: &dyn ObjectStore, prefix: &ObjectLocation) -> Result<bool, CloudError> {
     // `gc` dates a scratch object by the query ID in its name.
     let location =
-        prefix.join(&format!("{}.doctor", QueryId::new(convert_to_unix_ms(SystemTime::now()), rand::random())));
+        prefix.join(&format!("{}.doctor", QueryId::new(convert_to_unix_ms(SystemTime::now()), draw_system_random())));
     store.create_unique_object(&location, vec!["first".into()]).await?;
     let read_after_second_create = async {
         store.create_unique_object(&location, vec!["second".into()]).await?;
