@@ -9,12 +9,28 @@ use arrow::error::ArrowError;
 use parquet::errors::ParquetError;
 use parquet::schema::types::{Type, TypePtr};
 
-/// Returns the type of `field` with a new type for each leaf. A dictionary counts as its values.
+/// Returns the type to which a dictionary, a run-end encoding or another layout of lists casts without loss.
+pub(crate) fn find_plain_layout(data_type: &DataType) -> Option<DataType> {
+    match data_type {
+        DataType::Dictionary(_, values) => Some(values.as_ref().clone()),
+        DataType::RunEndEncoded(_, values) => Some(values.data_type().clone()),
+        DataType::LargeList(child)
+        | DataType::FixedSizeList(child, _)
+        | DataType::ListView(child)
+        | DataType::LargeListView(child) => Some(DataType::List(Arc::new(child.as_ref().clone().with_nullable(true)))),
+        _ => None,
+    }
+}
+
+/// Returns the type of `field` with a new type for each leaf. A dictionary or a run-end encoding counts as its values,
+/// and a list view as a list.
 pub(crate) fn replace_leaf_fields(field: &Field, replace_type: &mut dyn FnMut(&Field) -> DataType) -> DataType {
     let mut convert_field =
         |child: &FieldRef| Arc::new(child.as_ref().clone().with_data_type(replace_leaf_fields(child, replace_type)));
     match field.data_type() {
-        DataType::List(child) => DataType::List(convert_field(child)),
+        DataType::List(child) | DataType::ListView(child) | DataType::LargeListView(child) => {
+            DataType::List(convert_field(child))
+        }
         DataType::LargeList(child) => DataType::LargeList(convert_field(child)),
         DataType::FixedSizeList(child, size) => DataType::FixedSizeList(convert_field(child), *size),
         DataType::Map(child, is_sorted) => DataType::Map(convert_field(child), *is_sorted),
@@ -22,6 +38,7 @@ pub(crate) fn replace_leaf_fields(field: &Field, replace_type: &mut dyn FnMut(&F
         DataType::Dictionary(_, values) => {
             replace_leaf_fields(&field.clone().with_data_type(values.as_ref().clone()), replace_type)
         }
+        DataType::RunEndEncoded(_, values) => replace_leaf_fields(values, replace_type),
         _ => replace_type(field),
     }
 }

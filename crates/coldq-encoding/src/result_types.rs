@@ -14,7 +14,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 
-use crate::leaves::{replace_leaf_fields, replace_leaf_types};
+use crate::leaves::{find_plain_layout, replace_leaf_fields, replace_leaf_types};
 use crate::{SubstitutedType, attach_substituted_types, format_uuids, is_substitute};
 
 const UUID_EXTENSION_NAME: &str = "arrow.uuid";
@@ -141,6 +141,9 @@ pub fn convert_array(array: &ArrayRef, target_type: &DataType) -> Result<ArrayRe
                 .map(|(child, child_type)| Ok(convert_array(&make_array(child.clone()), child_type)?.to_data()))
                 .collect::<Result<_, ArrowError>>()?;
             Ok(make_array(data.into_builder().data_type(target_type.clone()).child_data(children).build()?))
+        }
+        (source_type, _) if let Some(plain_type) = find_plain_layout(source_type) => {
+            convert_array(&cast_with_options(array, &plain_type, &strict)?, target_type)
         }
         _ => cast_with_options(array, target_type, &strict),
     }

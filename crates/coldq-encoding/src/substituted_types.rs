@@ -8,6 +8,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use arrow::error::ArrowError;
 
+use crate::leaves::find_plain_layout;
 use crate::{list_leaf_types, replace_leaf_arrays};
 
 /// In the metadata of a top-level field. It has one character for each entry of [`SubstitutedTypes`].
@@ -80,8 +81,21 @@ pub fn parse_uuid(text: &str) -> Option<[u8; 16]> {
 /// Returns `values` as a parameter, in which a leaf has the type `FixedSizeBinary(16)` only if `field` marks it as a
 /// UUID. A leaf with text that is no UUID stays text.
 pub fn encode_parameter(field: &Field, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let mut substitutions = list_leaf_substitutions(field).into_iter();
-    replace_leaf_arrays(values, &mut |leaf| match (substitutions.next().flatten(), leaf.data_type()) {
+    encode_leaves(values, &mut list_leaf_substitutions(field).into_iter())
+}
+
+fn encode_leaves(
+    values: &ArrayRef,
+    substitutions: &mut dyn Iterator<Item = Option<SubstitutedType>>,
+) -> Result<ArrayRef, ArrowError> {
+    replace_leaf_arrays(values, &mut |leaf| match find_plain_layout(leaf.data_type()) {
+        Some(plain_type) => encode_leaves(&cast(leaf, &plain_type)?, substitutions),
+        None => encode_leaf(leaf, substitutions.next().flatten()),
+    })
+}
+
+fn encode_leaf(leaf: &ArrayRef, substitution: Option<SubstitutedType>) -> Result<ArrayRef, ArrowError> {
+    match (substitution, leaf.data_type()) {
         (Some(SubstitutedType::Uuid), leaf_type) if leaf_type.is_string() => {
             let texts = cast(leaf, &DataType::Utf8View)?;
             let uuids =
@@ -91,5 +105,5 @@ pub fn encode_parameter(field: &Field, values: &ArrayRef) -> Result<ArrayRef, Ar
         }
         (None, DataType::FixedSizeBinary(_)) => cast(leaf, &DataType::Binary),
         _ => Ok(Arc::clone(leaf)),
-    })
+    }
 }

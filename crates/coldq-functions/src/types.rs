@@ -123,6 +123,9 @@ pub fn normalize_type(data_type: &DataType) -> DataType {
         DataType::Decimal32(precision, scale) | DataType::Decimal64(precision, scale) => {
             DataType::Decimal128(*precision, *scale)
         }
+        DataType::Decimal256(precision, scale) if *precision <= MAX_DECIMAL_PRECISION => {
+            DataType::Decimal128(*precision, *scale)
+        }
         DataType::Decimal256(..) => DOUBLE,
         DataType::Timestamp(unit, zone) => {
             DataType::Timestamp((*unit).max(TimeUnit::Microsecond), zone.as_ref().map(|_| UTC.into()))
