@@ -234,7 +234,9 @@ pub async fn run_query_command(args: QueryArgs) -> Result<()> {
     options.start_time = Instant::now().checked_sub(startup_time.min(options.timeout / 3).min(MAX_STARTUP_TIME));
     let session = Session::for_one_text(Connection::from_environment()?);
     if !args.detach && !args.dry_run {
-        return run_statement(&session, &sql, options, &args.reports, &InterruptListener::start()?).await;
+        let listener = InterruptListener::start()?;
+        run_statement(&session, &sql, options, &args.reports, &listener).await?.into_iter().for_each(print_version);
+        return Ok(());
     }
     if args.detach {
         return launch_detached_query(&session, &sql, &options).await;
@@ -265,14 +267,14 @@ async fn launch_detached_query(session: &Session, sql: &str, options: &QueryOpti
     print_line(&query_id.to_string())
 }
 
-/// Runs a statement to its end. Ctrl-C cancels it.
+/// Runs a statement to its end, and returns the dataset version that it has committed. Ctrl-C cancels it.
 pub async fn run_statement(
     session: &Session,
     sql: &str,
     options: QueryOptions,
     reports: &ReportArgs,
     listener: &InterruptListener,
-) -> Result<()> {
+) -> Result<Option<u64>> {
     reports.check_files()?;
     let options = QueryOptions { records_timeline: reports.timeline.is_some(), ..options };
     let watcher = create_watcher(listener.get_interrupt());
@@ -280,22 +282,22 @@ pub async fn run_statement(
     drop(watcher);
     match reports.write_failure_reports(output).await? {
         StatementOutput::Change(change) => {
-            change.dataset_version.into_iter().for_each(print_version);
             if let Some(result) = &change.result
                 && let Err(error) = reports.write_reports(&result.report).await
             {
                 print_message(&format!("warning: {error:#}"));
             }
-            Ok(())
+            return Ok(change.dataset_version);
         }
-        StatementOutput::Rows(result) => reports.write_result(&result, listener).await,
+        StatementOutput::Rows(result) => reports.write_result(&result, listener).await?,
         StatementOutput::Explanation { text, result } => {
             if let Some(result) = result {
                 reports.write_reports(&result.report).await?;
             }
-            reports.rows.write_explanation(&text).await
+            reports.rows.write_explanation(&text).await?;
         }
     }
+    Ok(None)
 }
 
 /// Ctrl-C only stops waiting: the query may be someone else's.

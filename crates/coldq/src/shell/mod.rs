@@ -186,7 +186,7 @@ impl Shell {
             reports.rows = self.stdout_rows.clone();
         }
         // Otherwise each level of `.read` has this large future on the stack.
-        Box::pin(run_statement(&self.session, sql, self.settings.create_options()?, &reports, listener)).await
+        Box::pin(run_statement(&self.session, sql, self.settings.create_options()?, &reports, listener)).await.map(drop)
     }
 
     async fn run_command(&mut self, line: &str, listener: &InterruptListener) -> Result<ControlFlow<()>> {
