@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from decimal import Decimal
 
+import pandas
 import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import dbapi
@@ -237,3 +238,70 @@ def test_prepared_statements_of_jdbc_run(start_server, tmp_path):
     assert client.put_parameters("CommandPreparedStatementQuery", body, pa.record_batch({"$1": ["1"]})) == body
     rows = client.open_stream(client.get_flight_info("CommandPreparedStatementQuery", body)).read_all()
     assert rows.to_pydict() == {"n": [2, 3]}
+
+
+@pytest.mark.parametrize(("name", "schema"), [("orders", None), ('my "orders"', "main")])
+def test_to_sql_is_refused_before_it_empties_the_table(start_server, tmp_path, name, schema):
+    cursor = start_server(COLDQ_URL=f"s3://coldq/flight/{tmp_path.name}").open_cursor()
+    path = '"' + name.replace('"', '""') + '"'
+    cursor.execute(f"CREATE TABLE {path} AS SELECT 1 AS n")
+    for if_exists in ("append", "replace", "replace", "delete_rows"):
+        with pytest.raises(pandas.errors.DatabaseError) as raised:
+            pandas.DataFrame({"n": [2]}).to_sql(name, cursor.connection, schema=schema, if_exists=if_exists)
+        assert cursor.execute(f"FROM {path}").fetchall() == [(1,)]
+        assert "does not support ingestion" in str(raised.value.__cause__)
+    cursor.execute(f"DELETE FROM {path}")
+    cursor.execute(f"DROP TABLE {path}")
+
+
+def test_error_names_the_commits_of_earlier_statements(start_server, tmp_path):
+    cursor = start_server(COLDQ_URL=f"s3://coldq/flight/{tmp_path.name}").open_cursor()
+    for name, failure in [("a", "DROP TABLE missing"), ("b", "SELECT error('bad row') FROM b")]:
+        with pytest.raises(dbapi.Error, match=f"committed before this error: .*table `{name}`"):
+            cursor.execute(f"CREATE TABLE {name} AS SELECT 1 AS n; {failure}").fetchall()
+
+
+def test_update_with_no_row_of_parameters_does_not_run(start_server, tmp_path):
+    cursor = start_server(COLDQ_URL=f"s3://coldq/flight/{tmp_path.name}").open_cursor()
+    cursor.execute("CREATE TABLE t (n INT)")
+    for sql in ("INSERT INTO t VALUES (?)", "INSERT INTO t VALUES (1)"):
+        cursor.executemany(sql, pa.table({"n": pa.array([], pa.int32())}))
+        assert cursor.rowcount == 0
+    assert cursor.execute("FROM t").fetchall() == []
+
+
+def test_schema_of_a_statement_is_right_or_missing(cursor):
+    assert cursor.adbc_execute_schema("SELECT id FROM samples").names == ["id"]
+    for sql in ("FROM missing", "PIVOT (SELECT id FROM samples) ON id USING count(*)", "EXPLAIN FROM samples"):
+        with pytest.raises(dbapi.Error, match="did not provide schema"):
+            cursor.adbc_execute_schema(sql)
+
+
+def test_jdbc_gets_a_column_for_a_query_whose_schema_is_unknown(start_server):
+    server = start_server()
+    user_agent = ("grpc.primary_user_agent", "JDBC Flight SQL Driver grpc-java-netty")
+    request = encode_command("ActionCreatePreparedStatementRequest", encode_field(1, "FROM read_parquet(?)"))
+    with flight.connect(server.url, generic_options=[user_agent]) as client:
+        options = flight.FlightCallOptions(headers=[client.authenticate_basic_token("anyone", server.token)])
+        [response] = client.do_action(("CreatePreparedStatement", request), options)
+    assert b"unknown" in response.body.to_pybytes()
+
+
+def test_adjacent_large_rows_fit_the_message_limit(cursor):
+    # Ten rows of 2 MB precede 4,000 small ones. The driver accepts messages of 16 MiB.
+    sql = "SELECT n, {'values': range(CASE WHEN n < 10 THEN 250000 ELSE 1 END)} FROM numbers WHERE n < 4010 ORDER BY n"
+    table = cursor.execute(sql).fetch_arrow_table()
+    assert table["n"].to_pylist() == list(range(4010))
+    assert table[1].combine_chunks().field(0).value_lengths().to_pylist() == [250000] * 10 + [1] * 4000
+
+
+def test_parameter_in_each_arrow_layout_keeps_its_type(cursor):
+    identifier = pa.array([uuid.UUID(int=7).bytes], pa.uuid())
+    columns = [
+        pa.LargeListArray.from_arrays([0, 1], identifier),
+        pa.ListViewArray.from_arrays([0], [1], pa.array([5], pa.duration("s"))),
+        pa.RunEndEncodedArray.from_arrays(pa.array([1], pa.int32()), pa.array([5], pa.timestamp("s"))),
+    ]
+    sql = "SELECT (?)[1]::VARCHAR, (?)[1]::VARCHAR, (?)::VARCHAR"
+    rows = cursor.execute(sql, pa.record_batch(columns, ["a", "b", "c"])).fetchall()
+    assert rows == [(str(uuid.UUID(int=7)), "00:00:05", "1970-01-01 00:00:05")]

@@ -25,6 +25,11 @@ impl Change {
         Self { dataset_version: Some(number), ..self }
     }
 
+    /// Returns true if a later error of the text leaves the change stored.
+    pub fn is_committed(&self) -> bool {
+        !self.is_pending && (self.dataset_version.is_some() || self.row_count.is_some())
+    }
+
     pub fn describe_summary(&self) -> String {
         let work = self.result.as_ref().map(|result| format!(" {}", result.report.describe_work()));
         let version = self.dataset_version.map(|number| format!("; dataset version {number}"));

@@ -387,6 +387,11 @@ impl PreparedStatement {
         self.plan.get_graph().stages.iter().map(|stage| stage.task_count).collect()
     }
 
+    /// Returns `None` for an `EXPLAIN` and a `PIVOT`, whose rows are not those of the plan.
+    pub(crate) fn find_output_schema(&self) -> Option<SchemaRef> {
+        (self.kind == StatementKind::Query && !self.is_for_pivot).then(|| self.get_row_schema())
+    }
+
     pub(crate) fn get_row_schema(&self) -> SchemaRef {
         self.plan.row_schema.clone()
     }

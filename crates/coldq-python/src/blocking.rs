@@ -71,7 +71,7 @@ impl BlockingRuntime {
         let notes = Arc::new(Mutex::new(Vec::new()));
         let change_notes = notes.clone();
         watcher.on_change = Some(Box::new(move |change| {
-            if !change.is_pending && (change.dataset_version.is_some() || change.row_count.is_some()) {
+            if change.is_committed() {
                 change_notes.lock().push(format!("committed before this exception: {}", change.describe_summary()));
             }
         }));

@@ -3,6 +3,7 @@
 //! It is a client like the shell: it plans, launches workers and reads saved results, and runs no data operator.
 
 mod authorization;
+mod ingestion;
 mod metadata;
 mod rows;
 mod service;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::encode::FlightDataEncoderBuilder;
@@ -15,6 +15,33 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use tokio_util::sync::CancellationToken;
 
 use crate::statements::{Result, convert_error, create_internal_error};
+
+/// A quarter of gRPC's default limit of a received message. Only a single row may exceed it.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Returns the bytes of the rows of `array`, which has a portable type, and not those of the array that it is a slice of.
+fn count_bytes(array: &dyn Array) -> usize {
+    let count_list_bytes = |offsets: &[i32], values: &dyn Array| {
+        let (start, end) = (offsets[0] as usize, offsets[array.len()] as usize);
+        size_of_val(offsets) + count_bytes(&values.slice(start, end - start))
+    };
+    match array.data_type() {
+        DataType::List(_) => count_list_bytes(array.as_list().value_offsets(), array.as_list::<i32>().values()),
+        DataType::Map(..) => count_list_bytes(array.as_map().value_offsets(), array.as_map().entries()),
+        DataType::Struct(_) => array.as_struct().columns().iter().map(|column| count_bytes(column)).sum(),
+        _ => array.to_data().get_slice_memory_size().unwrap_or_else(|_| array.get_buffer_memory_size()),
+    }
+}
+
+/// The encoder's own split assumes that all rows have the same size.
+fn split_batch(batch: RecordBatch) -> Vec<RecordBatch> {
+    let (row_count, middle_index) = (batch.num_rows(), batch.num_rows() / 2);
+    if row_count <= 1 || batch.columns().iter().map(|column| count_bytes(column)).sum::<usize>() <= MAX_MESSAGE_BYTES {
+        return vec![batch];
+    }
+    let halves = [batch.slice(0, middle_index), batch.slice(middle_index, row_count - middle_index)];
+    halves.into_iter().flat_map(split_batch).collect()
+}
 
 /// Returns the schema for clients. JDBC's `ResultSetMetaData` takes a decimal's scale from the metadata, or else as 0.
 pub fn describe_columns(schema: &Schema) -> SchemaRef {
@@ -71,7 +98,8 @@ impl Rows {
 
     /// Dropping the stream cancels a query that still runs.
     pub fn encode_batches(self) -> BoxStream<'static, Result<FlightData>> {
-        let encoder = FlightDataEncoderBuilder::new().with_schema(self.get_schema());
+        let encoder =
+            FlightDataEncoderBuilder::new().with_schema(self.get_schema()).with_max_flight_data_size(usize::MAX);
         let batches = match self {
             Self::Local(batch) => stream::iter([Ok(batch)]).boxed(),
             Self::Query { schema, result, interrupt } => {
@@ -87,6 +115,7 @@ impl Rows {
                 read_batches.try_flatten_stream().boxed()
             }
         };
+        let batches = batches.map_ok(|batch| stream::iter(split_batch(batch)).map(Result::<_>::Ok)).try_flatten();
         encoder.build(batches.err_into::<FlightError>()).err_into().boxed()
     }
 }

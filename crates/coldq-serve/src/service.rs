@@ -22,6 +22,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::authorization::AUTHORIZATION;
+use crate::ingestion::{IngestionGuard, create_ingestion_error};
 use crate::rows::Rows;
 use crate::session_options::run_session_action;
 use crate::statements::{Result, StatementRunner, convert_error, convert_parameters, create_internal_error};
@@ -46,13 +47,24 @@ pub struct Service {
     runner: Arc<StatementRunner>,
     rows_by_ticket: Cache<Bytes, Rows>,
     texts_by_handle: Cache<Bytes, PreparedText>,
+    ingestion_guard: IngestionGuard,
 }
 
 fn encode_schema(schema: &Schema) -> Result<Bytes> {
     Ok(FlightInfo::new().try_with_schema(schema).map_err(create_internal_error)?.schema)
 }
 
-/// Returns at least one row. It is empty if the client binds nothing.
+/// Returns the schema of a prepared query whose columns are unknown until it runs, which the protocol lets a server omit.
+/// JDBC would then run the query as an update, so it gets a placeholder, which the execution replaces.
+fn encode_unknown_schema(request: &Request<Action>) -> Result<Bytes> {
+    let user_agent = request.metadata().get("user-agent").and_then(|value| value.to_str().ok());
+    match user_agent.is_some_and(|user_agent| user_agent.contains("grpc-java")) {
+        true => encode_schema(&Schema::new(vec![Field::new("unknown", DataType::Utf8, true)])),
+        false => Ok(Bytes::new()),
+    }
+}
+
+/// Returns the values of each execution. A client that binds no column asks for one execution.
 async fn read_parameter_rows(request: PutRequest) -> Result<Vec<Vec<ScalarValue>>> {
     let messages = request.into_inner().try_filter(|message| std::future::ready(!message.data_header.is_empty()));
     let mut batches = FlightRecordBatchStream::new_from_flight_data(messages.err_into::<FlightError>());
@@ -61,7 +73,8 @@ async fn read_parameter_rows(request: PutRequest) -> Result<Vec<Vec<ScalarValue>
         let describe_error = |error| Status::invalid_argument(format!("cannot bind the parameters: {error}"));
         rows.extend(convert_parameters(&batch).map_err(describe_error)?);
     }
-    Ok(if rows.is_empty() { vec![Vec::new()] } else { rows })
+    let has_columns = batches.schema().is_some_and(|schema| !schema.fields().is_empty());
+    Ok(if rows.is_empty() && !has_columns { vec![Vec::new()] } else { rows })
 }
 
 impl Service {
@@ -70,6 +83,7 @@ impl Service {
             runner,
             rows_by_ticket: Cache::builder().time_to_live(TICKET_LIFETIME).build(),
             texts_by_handle: Cache::builder().time_to_idle(PREPARED_IDLE_TIMEOUT).build(),
+            ingestion_guard: IngestionGuard::new(),
         }
     }
 
@@ -105,6 +119,7 @@ impl FlightSqlService for Service {
     }
 
     async fn get_flight_info_statement(&self, command: sql::CommandStatementQuery, request: InfoRequest) -> InfoResult {
+        self.ingestion_guard.check_statement(&request, &command.query)?;
         self.offer_rows(request, self.runner.start_statement(command.query, Vec::new()).await?)
     }
 
@@ -123,23 +138,28 @@ impl FlightSqlService for Service {
         self.runner.run_update(command.query, Vec::new()).await
     }
 
+    async fn do_put_statement_ingest(&self, _: sql::CommandStatementIngest, _: PutRequest) -> Result<i64> {
+        Err(create_ingestion_error())
+    }
+
     async fn do_action_create_prepared_statement(
         &self,
         sql::ActionCreatePreparedStatementRequest { query, .. }: sql::ActionCreatePreparedStatementRequest,
-        _: Request<Action>,
+        request: Request<Action>,
     ) -> Result<sql::ActionCreatePreparedStatementResult> {
-        let create_text_field = |name: String| Field::new(name, DataType::Utf8, true);
         let parameter_count = coldq_client::count_parameters(&query).map_err(convert_error)?;
         let parameter_fields: Vec<_> =
-            (1..=parameter_count).map(|number| create_text_field(format!("${number}"))).collect();
-        // The protocol allows a guess, and JDBC needs some column to run the text as a query. Execution reports any error.
-        let row_schema = self.runner.describe_statement(query.clone()).await;
-        let row_schema = row_schema.unwrap_or_else(|_| Schema::new(vec![create_text_field("unknown".into())]).into());
+            (1..=parameter_count).map(|number| Field::new(format!("${number}"), DataType::Utf8, true)).collect();
+        // Execution reports any error.
+        let dataset_schema = match self.runner.describe_statement(query.clone()).await {
+            Ok(row_schema) => encode_schema(&row_schema)?,
+            Err(_) => encode_unknown_schema(&request)?,
+        };
         let handle = Bytes::from(generate_token());
         self.texts_by_handle.insert(handle.clone(), PreparedText { sql: query, parameters: Vec::new() });
         Ok(sql::ActionCreatePreparedStatementResult {
             prepared_statement_handle: handle,
-            dataset_schema: encode_schema(&row_schema)?,
+            dataset_schema,
             parameter_schema: encode_schema(&Schema::new(parameter_fields))?,
         })
     }
@@ -172,6 +192,7 @@ impl FlightSqlService for Service {
         request: InfoRequest,
     ) -> InfoResult {
         let PreparedText { sql, parameters } = self.get_prepared_text(&command.prepared_statement_handle)?;
+        self.ingestion_guard.check_statement(&request, &sql)?;
         self.offer_rows(request, self.runner.start_statement(sql, parameters).await?)
     }
 
@@ -203,6 +224,9 @@ impl FlightSqlService for Service {
     }
 
     async fn get_flight_info_tables(&self, command: sql::CommandGetTables, request: InfoRequest) -> InfoResult {
+        if let Some(table_name) = &command.table_name_filter_pattern {
+            self.ingestion_guard.record_lookup(&request, table_name);
+        }
         self.offer_metadata(request, metadata::list_tables(&self.runner, command).await)
     }
 

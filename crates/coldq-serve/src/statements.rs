@@ -10,8 +10,8 @@ use arrow::datatypes::SchemaRef;
 use coldq_client::{ClientError, QueryOptions, QueryWatcher, Session, StatementOutput};
 use coldq_encoding::{encode_parameter, get_table_schema};
 use datafusion::common::ScalarValue;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -81,17 +81,30 @@ impl StatementRunner {
         task.map(|output| output.map_err(create_internal_error)?).boxed()
     }
 
+    /// An error names the changes that earlier statements of `sql` have committed.
     fn spawn_statement(
         self: &Arc<Self>,
-        watcher: QueryWatcher,
+        mut watcher: QueryWatcher,
         sql: String,
         parameters: Vec<ScalarValue>,
     ) -> BoxFuture<'static, Result<StatementOutput>> {
         let mut options = self.options.clone();
         options.sql.positional_parameters = parameters;
-        self.spawn_operation(watcher, async move |runner, watcher| {
+        let (sender, summaries) = std::sync::mpsc::channel();
+        watcher.on_change = Some(Box::new(move |change| {
+            if change.is_committed() {
+                drop(sender.send(change.describe_summary()));
+            }
+        }));
+        let output = self.spawn_operation(watcher, async move |runner, watcher| {
             runner.session.run_text(&sql, &options, watcher).await
-        })
+        });
+        let add_summaries = move |status: Status| {
+            let mut message = status.message().to_owned();
+            message.extend(summaries.try_iter().map(|summary| format!("; committed before this error: {summary}")));
+            Status::new(status.code(), message)
+        };
+        output.map_err(add_summaries).boxed()
     }
 
     /// Returns once the text's query is planned, or else once the text has ended.

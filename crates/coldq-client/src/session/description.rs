@@ -9,7 +9,7 @@ use datafusion::common::ScalarValue;
 
 use super::{Session, parse_text};
 use crate::attached_catalogs::PinnedVersions;
-use crate::{QueryOptions, QueryWatcher, Result};
+use crate::{ClientError, QueryOptions, QueryWatcher, Result};
 
 /// Returns the number of values that the `?` and `$1` of `sql` need.
 pub fn count_parameters(sql: &str) -> Result<usize> {
@@ -56,8 +56,8 @@ impl Session {
         let mut options = options.clone();
         options.sql.positional_parameters = vec![ScalarValue::Null; count_parameters(sql)?];
         let statement = self.prepare_text(sql, &options, watcher).await?;
-        let schema = statement.get_row_schema();
+        let schema = statement.find_output_schema();
         statement.discard_statement().await;
-        Ok(schema)
+        schema.ok_or_else(|| ClientError::Planning("the columns of the statement are unknown until it runs".into()))
     }
 }
