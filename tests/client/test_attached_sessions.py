@@ -74,3 +74,17 @@ def test_ibis_and_sqlalchemy_name_an_attached_catalog_as_a_schema(open_connectio
     table = sqlalchemy.Table("t", sqlalchemy.MetaData(), schema="mine", autoload_with=engine)
     with engine.connect() as engine_connection:
         assert engine_connection.scalar(sqlalchemy.func.sum(table.c.n)) == 3
+
+
+@pytest.mark.parametrize("database", ["mine.main", ("mine", "main")])
+def test_ibis_takes_the_schema_of_the_catalog_that_it_names(open_connection, database):
+    backend = importlib.import_module("coldq.ibis_backend").Backend()
+    backend.con = open_connection()
+    backend.raw_sql("CREATE TABLE best (ask INT, bid INT); CREATE TABLE mine.best (bid INT, ask INT)")
+    backend.insert("best", {"best_bid": [10], "best_ask": [11]}, database=database)
+    assert backend.con.sql("SELECT bid, ask FROM mine.best").to_rows() == [(10, 11)]
+    assert (
+        backend.create_table("copy", backend.table("best", database=database), database=database).bid.max().execute()
+        == 10
+    )
+    assert backend.list_tables(database=database) == ["best", "copy"]

@@ -142,7 +142,8 @@ def test_nanoseconds_and_large_integers_are_exact(backend):
     rows = pa.table({"ts": pa.array(times, pa.timestamp("ns", "UTC")), "n": [2**62 + 1, None]})
     table = backend.create_table("exact", rows)
     with pytest.raises(ibis.common.exceptions.UnsupportedOperationError, match="nanoseconds"):
-        table.filter(_.ts >= TIMESTAMP).execute()
+        table.filter(_.ts >= TIMESTAMP.to_pydatetime(warn=False)).execute()
+    assert table.filter(_.ts >= TIMESTAMP).count().execute() == 1
     assert table.filter(_.ts >= TIMESTAMP.floor("s")).count().execute() == 2
     assert table.filter(_.ts >= ibis.literal(str(TIMESTAMP)).cast("timestamp('UTC', 9)")).count().execute() == 1
     assert table.ts.cast("timestamp('UTC', 9)").max().execute() == TIMESTAMP
@@ -161,3 +162,93 @@ def test_tables_and_views_are_created_replaced_and_dropped(backend):
     assert {name, "doubled"}.isdisjoint(backend.list_tables())
     with pytest.raises(ibis.common.exceptions.TableNotFound):
         backend.table(name)
+
+
+def test_literal_and_parameter_keep_their_nanoseconds(backend):
+    first = pandas.Timestamp("2026-01-05 14:30:00.000000500", tz="UTC")
+    times = pa.array([first, first - pandas.Timedelta(1, "ns")], pa.timestamp("ns", "UTC"))
+    table, parameter = backend.create_table("times", pa.table({"ts": times})), ibis.param("timestamp('UTC')")
+    for bound in (first, first.to_datetime64(), ibis.timestamp(str(first)), parameter):
+        assert table.filter(_.ts >= bound).count().execute(params={parameter: first}) == 1
+    assert backend.create_view("later", table.filter(_.ts >= first)).count().execute() == 1
+    assert table.select(bound=ibis.literal(first)).bound.max().execute() == first
+    with pytest.raises(ibis.common.exceptions.UnsupportedOperationError, match="nanoseconds"):
+        backend.create_view("cut", table.filter(_.ts >= TIMESTAMP.to_pydatetime(warn=False)))
+
+
+def test_columns_of_a_replaced_table_keep_their_names(backend):
+    backend.raw_sql("CREATE TABLE best AS SELECT 10 AS bid, 11 AS ask, 5 AS size; CREATE TABLE copy AS FROM best")
+    best, query, expected = backend.table("best"), backend.sql("SELECT * FROM best"), {"bid": 10, "ask": 11, "size": 5}
+    backend.raw_sql("CREATE OR REPLACE TABLE best AS SELECT 11 AS ask, 10 AS bid, 5 AS size")
+    backend.insert("copy", best)
+    tables = [best, best.limit(1), best.filter(best.rowid() >= 0), query, backend.table("copy").union(best)]
+    for table in [
+        *tables,
+        best.alias("b").sql("SELECT * FROM b"),
+        best.sample(1.0, seed=1),
+        best.drop("size").mutate(size=5),
+    ]:
+        rows = table.to_pyarrow().to_pylist()
+        assert rows and all(row == expected for row in rows), ibis.to_sql(table)
+
+
+def test_insert_does_not_swap_columns_whose_names_match(backend):
+    table = backend.create_table("spreads", schema={"bid": "int64", "ask": "int64", "size": "int64"})
+    backend.insert("spreads", {"Ask": [11], "Bid": [10], "size": [5]})
+    with pytest.raises(ibis.common.exceptions.IbisInputError, match="neither by name nor by position"):
+        backend.insert("spreads", {"ask": [11], "bid": [10], "quantity": [5]})
+    assert table.to_pyarrow().to_pylist() == [{"bid": 10, "ask": 11, "size": 5}]
+
+
+def test_arithmetic_is_not_cast_to_the_type_of_an_operand(backend):
+    table = backend.sql("""SELECT 3.1307::DECIMAL(12, 4) AS price, 0.125::DOUBLE AS weight, DATE '2026-01-05' AS day,
+        TIMESTAMP '2026-01-05 14:30:11.591259' AS ts, TIMESTAMP '2026-01-05 14:30:11.590864' AS venue_ts""")
+    columns = {
+        "half": (_.price * 0.5, Decimal("1.56535")),
+        "square": (_.price * _.price, Decimal("9.80128249")),
+        "weighted": (_.price * _.weight, 3.1307 / 8),
+        "latency": (_.ts - _.venue_ts, datetime.timedelta(microseconds=395)),
+        "age": (_.day - datetime.date(2026, 1, 2), datetime.timedelta(days=3)),
+        "seconds": (_.ts.epoch_seconds(), 1767623411),
+    }
+    result = table.select(**{name: column for name, (column, _expected) in columns.items()})
+    expected = [{name: value for name, (_column, value) in columns.items()}]
+    assert result.execute().to_dict("records") == next(result.to_pandas_batches()).to_dict("records") == expected
+    assert result.to_pyarrow().to_pylist() == result.to_polars().to_dicts() == expected
+    assert result.half.max().to_pyarrow().as_py() == result.half.to_polars()[0] == expected[0]["half"]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda backend: backend.insert("kept", {"n": [7, "n/a"]}),
+        lambda backend: backend.create_table("other", {"n": [7, "n/a"]}),
+        lambda backend: backend.table("kept").n.cast("string").convert_base(2, 10).execute(),
+    ],
+    ids=["insert", "create_table", "execute"],
+)
+def test_error_of_the_backend_fails_the_transaction(coldq, backend, call):
+    backend.raw_sql("CREATE OR REPLACE TABLE kept AS SELECT 1 AS n")
+    backend.raw_sql("BEGIN")
+    backend.raw_sql("DELETE FROM kept")
+    with pytest.raises((TypeError, ValueError, ibis.common.exceptions.IbisError)):
+        call(backend)
+    with pytest.raises(coldq.Error, match="transaction"):
+        backend.raw_sql("COMMIT")
+    assert backend.table("kept").count().execute() == 1
+
+
+@pytest.mark.parametrize("kind", ["table", "view"])
+def test_error_after_a_creation_names_its_commit(coldq, backend, monkeypatch, kind):
+    def fail_listing(*arguments):
+        raise coldq.OperationalError("the store is down")
+
+    trades = backend.table("trades")
+    monkeypatch.setattr(backend.con, "list_tables", fail_listing)
+    with pytest.raises(coldq.OperationalError, match=f"committed before this exception: .*{kind} `noted_{kind}`"):
+        getattr(backend, f"create_{kind}")(f"noted_{kind}", trades)
+
+
+def test_url_with_a_path_needs_a_bucket(backend):
+    with pytest.raises(ValueError, match="write coldq://bucket/prefix"):
+        ibis.connect("coldq:///bucket/prefix")

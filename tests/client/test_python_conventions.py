@@ -1,5 +1,6 @@
 """Temporary definitions of a connection, DB-API 2.0, and the libraries that use it or SQLAlchemy."""
 
+import re
 import sys
 from decimal import Decimal
 
@@ -99,3 +100,24 @@ print(shell.run_line_magic("sql", "SELECT sum(n) AS total FROM head").dict())
     variables = {"PYTHONPATH": str(package_path), "HOME": str(tmp_path), "PLOOMBER_STATS_ENABLED": "false"}
     stdout, stderr = start_process(sys.executable, "-c", script, variables=variables).communicate(timeout=120)
     assert "{'total': (6,)}" in stdout.splitlines(), stderr
+
+
+@pytest.mark.parametrize("source", ["coldq://", "connection"])
+def test_jupysql_commits_a_transaction_only_at_its_commit(start_process, package_path, tmp_path, source):
+    script = f"""
+import coldq
+from IPython.core.interactiveshell import InteractiveShell
+shell = InteractiveShell.instance()
+shell.user_ns["connection"] = coldq.connect()
+shell.run_line_magic("load_ext", "sql")
+shell.run_line_magic("sql", "{source}")
+coldq.connect().sql("CREATE TABLE t AS SELECT 1 AS n")
+for end in ["ROLLBACK", "INSERT INTO t VALUES ('n/a'); COMMIT", "INSERT INTO t VALUES (2); COMMIT"]:
+    shell.run_cell("%%sql\\nBEGIN; DELETE FROM t; " + end)
+    shell.run_cell("%sql ROLLBACK")
+    print("rows:", coldq.connect().sql("FROM t").to_rows())
+"""
+    variables = {"PYTHONPATH": str(package_path), "HOME": str(tmp_path), "PLOOMBER_STATS_ENABLED": "false"}
+    variables["COLDQ_URL"] = f"s3://coldq/jupysql/{tmp_path.name}"
+    stdout, stderr = start_process(sys.executable, "-c", script, variables=variables).communicate(timeout=120)
+    assert re.findall("rows: (.*)", stdout) == ["[(1,)]", "[(1,)]", "[(2,)]"], stdout + stderr

@@ -42,6 +42,17 @@ def test_cursor_keeps_failing_after_exception(coldq, connection, monkeypatch):
     assert cursor.fetchone() is None
 
 
+def test_cursor_skips_no_row_after_an_interrupt_between_rows(coldq, connection, monkeypatch):
+    cursor = connection.cursor().execute("SELECT to_seconds(n) FROM numbers")
+    rows = iter(cursor)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(importlib.import_module("coldq.cursor"), "unify_duration_units", raise_interrupt)
+        cursor.fetchmany(10)
+    for fetch in (cursor.fetchall, rows.__next__):
+        with pytest.raises(coldq.OperationalError, match="read the result again"):
+            fetch()
+
+
 def test_batch_reader_keeps_failing_after_download_error(coldq, connection):
     result = connection.sql("SELECT n, md5(n::VARCHAR) FROM numbers")
     connection.delete_result(result.query_id)

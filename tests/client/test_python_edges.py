@@ -180,3 +180,13 @@ def test_usage_excludes_the_requests_of_other_threads(coldq, cloud, tmp_path):
         connection = coldq.connect(env_file=tmp_path / "env")
         usage = connection.sql("SELECT 1").statistics["usage"]
     assert usage["read_request_count"] + usage["write_request_count"] < 100
+
+
+def test_none_option_keeps_the_default_of_the_connection_and_the_environment(coldq, tables, monkeypatch):
+    monkeypatch.setenv("COLDQ_TIME_ZONE", "America/New_York")
+    url, env_file = tables.variables["COLDQ_URL"], tables.directory / "env"
+    connection = coldq.connect(url, env_file=env_file, time_zone=None, max_cost=1e-9)
+    sql = "SELECT hour(TIMESTAMPTZ '2026-01-05 14:30:00+00')"
+    assert connection.sql(sql, time_zone=None, max_cost=1).to_rows() == [(9,)]
+    with pytest.raises(coldq.CostLimitError):
+        connection.sql("SELECT sum(n) FROM numbers", max_cost=None)

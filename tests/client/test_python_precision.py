@@ -1,12 +1,14 @@
 """Values that the conversions of other libraries could change."""
 
-from datetime import timedelta
+from datetime import datetime, timedelta
+from decimal import Decimal
 from uuid import UUID
 
 import polars as pl
 import pyarrow as pa
 import pytest
 import sqlalchemy as sa
+from pyarrow import compute
 
 
 @pytest.mark.parametrize("values", [[{"a": 1}, None, {"a": None}], [{"a": {"b": 1}}, {"a": None}]])
@@ -106,3 +108,55 @@ def test_sqlalchemy_float_has_its_precision(connection, precision, expected):
 
     statement = sa.select(sa.cast(sa.literal_column("712345.6789"), sa.FLOAT(precision)).label("price"))
     assert connection.sql(str(statement.compile(dialect=ColdqDialect()))).to_rows() == [(expected,)]
+
+
+def encode_runs(values):
+    return pa.RunEndEncodedArray.from_arrays(pa.array(range(1, len(values) + 1), pa.int32()), values)
+
+
+def create_list_view(array_class):
+    def create_lists(values):
+        indexes = list(reversed(range(len(values))))
+        return array_class.from_arrays(indexes, [1] * len(values), values)
+
+    return create_lists
+
+
+@pytest.mark.parametrize(
+    "create_layout",
+    [
+        encode_runs,
+        create_list_view(pa.ListViewArray),
+        create_list_view(pa.LargeListViewArray),
+        lambda values: pa.StructArray.from_arrays([encode_runs(values)], ["a"]),
+        lambda values: encode_runs(create_list_view(pa.ListViewArray)(values)),
+    ],
+    ids=["runs", "list_view", "large_list_view", "runs_in_struct", "runs_of_list_views"],
+)
+def test_time_in_each_arrow_layout_keeps_its_type(connection, create_layout):
+    times = pa.array([datetime(2026, 1, day) for day in (5, 6, 7)] + [None], pa.timestamp("s"))
+    durations = compute.subtract(times, times[0]).cast(pa.duration("ms"))
+    table = pa.table({"ts": create_layout(times), "duration": create_layout(durations)}).slice(1)
+    plain_table = pa.Table.from_pylist(table.to_pylist())
+    sql = "SELECT typeof(ts), ts, typeof(duration), duration FROM t"
+    assert (
+        connection.sql(sql, tables={"t": table}).to_rows() == connection.sql(sql, tables={"t": plain_table}).to_rows()
+    )
+
+
+def test_narrow_decimal256_parameter_stays_a_decimal(connection):
+    amount = Decimal("12345678901234.5678")
+    values = pa.array([amount], pa.decimal256(18, 4))
+    assert connection.sql("SELECT ?, ?", [values[0], values]).to_rows() == [(amount, [amount])]
+
+
+def test_decimal_is_not_rounded_because_of_its_neighbors(connection):
+    values = [Decimal("12345678901234.5678"), Decimal(1) / 3]
+    for arguments in ({"params": [values]}, {"tables": {"t": {"v": values}}}):
+        with pytest.raises(TypeError, match="more than 38 digits together"):
+            connection.sql("SELECT 1", **arguments)
+
+
+def test_integer_sum_is_an_integer_in_polars(connection):
+    frame = connection.sql("SELECT sum(n) AS narrow, sum(n) * 1e20::HUGEINT AS wide FROM numbers").to_polars()
+    assert frame.dtypes == [pl.Int64, pl.Decimal(38, 0)]

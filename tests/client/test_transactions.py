@@ -207,3 +207,40 @@ def test_unconfirmed_commit_is_unknown_and_keeps_its_files(installation, other):
     query_id = re.search(r"query (\w+)", process.stderr)[1]
     assert "outcome is unknown" in installation.run_command("result", query_id, check=False).stderr
     assert get_status(other, query_id) == ("unknown", None) and read_values(other) == [1, 2]
+
+
+def test_commit_after_close_is_an_error(coldq, connection, other):
+    connection.sql("BEGIN")
+    connection.sql("INSERT INTO t VALUES (2)")
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(connection.close).result()
+    with pytest.raises(coldq.InterfaceError, match="closed"):
+        connection.commit()
+    assert read_values(other) == [1]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda connection: connection.register_table("frame", {"n": [7, "n/a"]}),
+        lambda connection: connection.submit_query("SELECT ?", [object()]),
+        lambda connection: connection.cursor().execute("SELECT TIME '24:00:00'").fetchall(),
+    ],
+    ids=["register_table", "submit_query", "fetchall"],
+)
+def test_conversion_error_fails_the_transaction(coldq, connection, other, call):
+    connection.sql("BEGIN")
+    connection.sql("DELETE FROM t")
+    with pytest.raises((TypeError, ValueError)):
+        call(connection)
+    with pytest.raises(coldq.Error, match="transaction"):
+        connection.commit()
+    assert read_values(other) == [1]
+
+
+def test_shell_prints_no_version_among_its_rows(installation):
+    script = "INSERT INTO t VALUES (2); SELECT sum(n) AS total FROM t;"
+    process = run_proxied_command(
+        installation, lambda request, _: forward_request(request), "shell", "--format=csv", stdin_text=script
+    )
+    assert process.stdout == "total\n3\n" and "dataset version 2" in process.stderr

@@ -5,8 +5,8 @@ import os
 import re
 import sys
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
-from contextlib import ExitStack
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from datetime import date
 from pathlib import Path
@@ -58,7 +58,11 @@ class Connection:
 
     def commit(self) -> None:
         """Commits the transaction that `BEGIN` has opened. Without one it has no effect."""
-        if self._native.has_transaction():
+        has_transaction = self._native.has_transaction()
+        # Checked second, because `close` may have discarded the transaction just now.
+        self._check_is_open()
+        # JupySQL calls this after each statement, also after `BEGIN`, to get the autocommit that is the default here.
+        if has_transaction and sys._getframe(1).f_globals.get("__name__") != "sql.connection.connection":
             self.sql("COMMIT", progress=False)
 
     def rollback(self) -> None:
@@ -66,22 +70,33 @@ class Connection:
         if self._native.has_transaction():
             self.sql("ROLLBACK", progress=False)
 
-    def _fail_transaction_on_exception(self, exception_type: object, *exception: object) -> None:
-        if exception_type is not None:
+    def _check_is_open(self) -> None:
+        if self.is_closed:
+            raise InterfaceError("the connection is closed")
+
+    @contextmanager
+    def _guard_call(self, change_notes: Sequence[str] = ()) -> Iterator[None]:
+        """An exception fails this thread's transaction, and gets the notes that `change_notes` has by then."""
+        try:
+            yield
+        except BaseException as error:
             self._native.fail_transaction()
+            if change_notes:
+                error.__notes__ = [*change_notes, *getattr(error, "__notes__", [])]
+            raise
 
     def cursor(self) -> Cursor:
         return Cursor(self)
 
     def list_tables(self, catalog: str | None = None) -> dict[str, str]:
         """Returns `table`, `view` or `temporary` for each name, or each in an attached `catalog`. Launches nothing."""
-        return dict(self._native.list_tables(catalog, self._settings.dataset_version))
+        with self._guard_call():
+            return dict(self._native.list_tables(catalog, self._settings.dataset_version))
 
     def _create_statement(
         self, text: str, params: Parameters, tables: Tables, options: QueryOptions
     ) -> _native.Statement:
-        if self.is_closed:
-            raise InterfaceError("the connection is closed")
+        self._check_is_open()
         if isinstance(params, str | bytes) or not isinstance(params, Iterable | None):
             raise TypeError(f"params must be a list or a dict, not a single {type(params).__name__}")
         if is_instance(params, "DataFrame") or (isinstance(params, set | frozenset) and len(params) > 1):
@@ -115,8 +130,7 @@ class Connection:
         `params` is a list for `?` and `$1`, or a dict for `$name`. `tables` maps names to local data frames.
         `progress` is a callback, or whether to show a line on stderr; by default, a terminal or a notebook gets one.
         """
-        with ExitStack() as stack:
-            stack.push(self._fail_transaction_on_exception)
+        with self._guard_call(), ExitStack() as stack:
             statement = self._create_statement(text, params, tables, options)
             if progress is True or (progress is None and is_interactive()):
                 progress = stack.enter_context(show_progress_line())
@@ -136,14 +150,16 @@ class Connection:
         self, text: str, params: Parameters = None, *, tables: Tables = None, **options: Unpack[QueryOptions]
     ) -> str:
         """Launches a query and returns its ID. The query finishes even if this process ends."""
-        return self._native.submit_query(self._create_statement(text, params, tables, options))
+        with self._guard_call():
+            return self._native.submit_query(self._create_statement(text, params, tables, options))
 
     def estimate_query(
         self, text: str, params: Parameters = None, *, tables: Tables = None, **options: Unpack[QueryOptions]
     ) -> dict[str, Any]:
         """Returns the estimated bytes, workers, seconds and dollars, and launches nothing."""
-        statement = self._create_statement(text, params, tables, options)
-        estimate: dict[str, Any] = json.loads(self._native.estimate_query(statement))
+        with self._guard_call():
+            statement = self._create_statement(text, params, tables, options)
+            estimate: dict[str, Any] = json.loads(self._native.estimate_query(statement))
         return estimate
 
     def get_result(self, query_id: str) -> Result:
@@ -174,7 +190,8 @@ class Connection:
 
     def register_table(self, name: str, table: Any) -> None:
         """Makes a copy of a local data frame a table. Each statement that reads it uploads it to scratch."""
-        self._native.register_table(name, copy_table(convert_table(name, table)))
+        with self._guard_call():
+            self._native.register_table(name, copy_table(convert_table(name, table)))
 
 
 def read_env_file(path: Path) -> dict[str, str]:

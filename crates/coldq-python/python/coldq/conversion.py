@@ -8,6 +8,7 @@ import pyarrow as pa
 
 if TYPE_CHECKING:
     import pandas
+    import polars
 
 HUGEINT_TYPE = pa.decimal128(38, 0)
 NANOSECONDS_PER_DAY = 86_400 * 10**9
@@ -142,3 +143,10 @@ def convert_to_pandas(table: pa.Table, decimals_as_floats: bool) -> "pandas.Data
     table = convert_decimals(table, decimals_as_floats)
     arrow_types = {column.type: pandas.ArrowDtype(column.type) for column in table.columns if needs_arrow_type(column)}
     return convert_intervals(table).to_pandas(types_mapper=arrow_types.get, date_as_object=False)
+
+
+def convert_to_polars(table: pa.Table) -> "polars.DataFrame":
+    import polars
+
+    check_times(table, resolution_nanoseconds=1)
+    return polars.DataFrame(convert_intervals(convert_decimals(table, decimals_as_floats=False)))

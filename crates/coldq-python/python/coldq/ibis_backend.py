@@ -14,13 +14,19 @@ import pyarrow as pa
 from ibis.backends.sql import SQLBackend
 from ibis.backends.sql.compilers.duckdb import DuckDBCompiler
 from ibis.backends.sql.datatypes import DuckDBType
-from ibis.common.exceptions import TableNotFound, UnsupportedOperationError
+from ibis.common.collections import FrozenOrderedDict
+from ibis.common.exceptions import IbisInputError, TableNotFound
 from sqlglot import expressions
 
 import coldq
-from coldq.conversion import convert_decimals, convert_intervals, convert_to_pandas
+from coldq.conversion import convert_intervals, convert_to_pandas, convert_to_polars
+from coldq.ibis_results import convert_result
+from coldq.ibis_timestamps import check_timestamp_literals, install_normalization
+from coldq.inputs import fold_name
 from coldq.iteration import require_complete_iteration
-from coldq.options import parse_url_options
+from coldq.options import create_catalog_url, parse_url_options
+
+install_normalization()
 
 
 class TypeMapper(DuckDBType):
@@ -33,8 +39,48 @@ class TypeMapper(DuckDBType):
         return super()._from_ibis_Timestamp(dtype)
 
 
+class NamedColumns(ops.Relation):
+    """Selects the columns of `parent` by the names in its schema. Ibis writes `*`, and labels the result by position.
+
+    The schema is that of the time when the expression was built, and the table may have been replaced since.
+    """
+
+    parent: ops.Relation
+    values = FrozenOrderedDict()
+
+    @property
+    def schema(self) -> ibis.Schema:
+        return self.parent.schema
+
+
 class Compiler(DuckDBCompiler):
     type_mapper = TypeMapper
+
+    def translate(self, op: ops.Relation, *, params: Mapping[Any, Any]) -> Any:
+        def name_columns(node: ops.Node, new_arguments: Mapping[str, Any] | None) -> ops.Node:
+            node = node.copy(**new_arguments) if new_arguments else node
+            if isinstance(node, ops.Sample) and isinstance(node.parent, NamedColumns):
+                # Only a table can be sampled with a seed.
+                return NamedColumns(node.copy(parent=node.parent.parent))
+            is_source = isinstance(node, ops.DatabaseTable | ops.UnboundTable | ops.SQLQueryResult | ops.SQLStringView)
+            return NamedColumns(node) if is_source and node not in row_id_tables else node
+
+        # A subquery has no `rowid`. `visit_Select` names the columns of such a table.
+        row_id_tables = {node.table for node in op.find(ops.RowID)}
+        return super().translate(op.replace(name_columns), params=params)
+
+    def visit_NamedColumns(self, op: NamedColumns, *, parent: Any) -> Any:
+        return expressions.select(*(expressions.column(name, quoted=True) for name in op.schema.names)).from_(parent)
+
+    def visit_Select(self, op: Any, *, parent: Any, selections: Any, **clauses: Any) -> Any:
+        query = super().visit_Select(op, parent=parent, selections=selections, **clauses)
+        if selections and isinstance(op.parent, ops.PhysicalTable):
+            query.set("expressions", list(self._cleanup_names(selections)))
+        return query
+
+    def visit_ExtractEpochSeconds(self, op: Any, *, arg: Any) -> Any:
+        """Ibis declares an integer, and `epoch` has a fraction."""
+        return self.cast(self.f.floor(super().visit_ExtractEpochSeconds(op, arg=arg)), dt.int64)
 
     def visit_NonNullLiteral(self, op: ops.Literal, *, value: Any, dtype: dt.DataType) -> Any:
         """The default omits the offset of a repeated local hour."""
@@ -43,29 +89,15 @@ class Compiler(DuckDBCompiler):
         timestamp = pandas.Timestamp(value)
         if dtype.timezone is None or timestamp.tzinfo is None:
             timestamp = timestamp.tz_localize(dtype.timezone)
-        return self.cast(timestamp.isoformat(), dtype.copy(scale=None))
+        return self.cast(timestamp.isoformat(), dtype.copy(scale=9 if timestamp.nanosecond else None))
 
 
-def check_timestamp_literals(expression: ibis.Expr) -> None:
-    """Ibis cuts a `pandas.Timestamp` to microseconds before any backend sees it."""
-    for node in expression.op().find(ops.Value):
-        operands = [child for child in node.__children__ if isinstance(child, ops.Value) and child.dtype.is_timestamp()]
-        if any((operand.dtype.scale or 0) > 6 for operand in operands) and any(
-            isinstance(operand, ops.Literal) and operand.value and operand.value.microsecond for operand in operands
-        ):
-            raise UnsupportedOperationError(
-                "a timestamp with a fraction may have lost its nanoseconds in Ibis; "
-                """write ibis.literal(text).cast("timestamp('UTC', 9)")"""
-            )
-
-
-def cast_table(table: pa.Table, schema: pa.Schema) -> pa.Table:
-    """Gives the rows the types that Ibis inferred. A value that does not fit raises an error."""
-    table = convert_intervals(table).rename_columns(schema.names)
-    for index, field in enumerate(schema):
-        if pa.types.is_floating(field.type):
-            table = table.set_column(index, field.name, convert_decimals(table.select([index]), True).column(0))
-    return table.cast(schema)
+def convert_to_expression_shape(table: pa.Table, expression: ibis.Expr, decimals_as_floats: bool) -> Any:
+    """Returns a pandas frame for a table, a series for a column, and a Python value for a scalar."""
+    if isinstance(expression, ibis.Scalar):
+        return table[0][0].as_py()
+    frame = convert_to_pandas(table, decimals_as_floats)
+    return frame if isinstance(expression, ibis.Table) else frame.iloc[:, 0]
 
 
 class Backend(SQLBackend):
@@ -81,7 +113,7 @@ class Backend(SQLBackend):
         self.con = coldq.connect(url, **options)
 
     def _from_url(self, url: ParseResult, **options: Any) -> Any:
-        return self.connect(f"s3://{url.netloc}{url.path}" if url.netloc else None, **parse_url_options(options))
+        return self.connect(create_catalog_url(url.netloc, url.path), **parse_url_options(options))
 
     @property
     def version(self) -> str:
@@ -97,16 +129,25 @@ class Backend(SQLBackend):
     def _safe_raw_sql(self, query: Any) -> Iterator[coldq.Result]:
         yield self.raw_sql(query)
 
-    def _quote_name(self, name: str, database: str | None) -> str:
-        return str(expressions.table_(name, db=database, quoted=True).sql(self.dialect))
+    def _split_database(self, database: Any) -> tuple[str | None, str | None]:
+        """Takes `name`, `catalog.name` or a tuple, and returns the catalog and the name."""
+        location = self._to_sqlglot_table(database)
+        return location.catalog or None, location.db or None
+
+    def _quote_name(self, name: str, database: Any) -> str:
+        catalog, database = self._split_database(database)
+        return str(expressions.table_(name, db=database, catalog=catalog, quoted=True).sql(self.dialect))
 
     def list_tables(self, *, like: str | None = None, database: Any = None) -> Any:
-        return self._filter_with_like(self.con.list_tables(None if database == "main" else database), like)
+        catalog, database = self._split_database(database)
+        catalog = catalog or database or "main"
+        names = self.con.list_tables(None if catalog.lower() in ("main", "memory", "temp") else catalog)
+        return self._filter_with_like(names, like)
 
     def get_schema(self, name: str, *, catalog: str | None = None, database: str | None = None) -> ibis.Schema:
-        if name.lower() not in map(str.lower, self.list_tables(database=database)):
+        if name.lower() not in map(str.lower, self.list_tables(database=(catalog, database))):
             raise TableNotFound(name)
-        return self._get_schema_using_query(f"FROM {self._quote_name(name, database)}")
+        return self._get_schema_using_query(f"FROM {self._quote_name(name, (catalog, database))}")
 
     def _get_schema_using_query(self, query: str) -> ibis.Schema:
         schema = self.con.sql(f"FROM ({query}\n) LIMIT 0").schema
@@ -120,12 +161,6 @@ class Backend(SQLBackend):
         check_timestamp_literals(expression)
         super()._run_pre_execute_hooks(expression)
 
-    def _run_expression(
-        self, expression: ibis.Expr, params: Mapping[Any, Any] | None, limit: Any, **options: Any
-    ) -> coldq.Result:
-        self._run_pre_execute_hooks(expression)
-        return self.con.sql(self.compile(expression.as_table(), params=params, limit=limit), **options)
-
     def to_pyarrow_batches(
         self,
         expression: ibis.Expr,
@@ -137,11 +172,42 @@ class Backend(SQLBackend):
         **options: Any,
     ) -> pa.RecordBatchReader:
         """`options` are those of `Connection.sql`."""
-        schema = expression.as_table().schema().to_pyarrow()
-        batches = self._run_expression(expression, params, limit, **options).to_batches()
-        tables = (cast_table(pa.table(batch), schema) for batch in batches)
-        return pa.RecordBatchReader.from_batches(
-            schema, require_complete_iteration(batch for table in tables for batch in table.to_batches(chunk_size))
+        with self.con._guard_call():
+            self._run_pre_execute_hooks(expression)
+            schema = expression.as_table().schema()
+            text = self.compile(expression.as_table(), params=params, limit=limit)
+            reader = self.con.sql(text, **options).to_batches()
+            arrow_schema = convert_result(pa.Table.from_batches([], reader.schema), schema).schema
+
+        def iterate_batches() -> Iterator[pa.RecordBatch]:
+            for batch in reader:
+                yield from convert_result(pa.table(batch), schema).to_batches(chunk_size)
+
+        return pa.RecordBatchReader.from_batches(arrow_schema, require_complete_iteration(iterate_batches()))
+
+    def _read_table(self, expression: ibis.Expr, **options: Any) -> pa.Table:
+        with self.con._guard_call():
+            return self.to_pyarrow_batches(expression, **options).read_all()
+
+    def to_pyarrow(self, expression: ibis.Expr, /, **options: Any) -> Any:
+        """The defaults of this method and the next two round the values to the types that Ibis has inferred."""
+        table = self._read_table(expression, **options)
+        if isinstance(expression, ibis.Table):
+            return table
+        return table[0][0] if isinstance(expression, ibis.Scalar) else table[0]
+
+    def to_polars(self, expression: ibis.Expr, /, **options: Any) -> Any:
+        frame = convert_to_polars(self._read_table(expression, **options))
+        if isinstance(expression, ibis.Table):
+            return frame
+        return frame.item() if isinstance(expression, ibis.Scalar) else frame.to_series()
+
+    def to_pandas_batches(
+        self, expression: ibis.Expr, /, *, decimals_as_floats: bool = False, **options: Any
+    ) -> Iterator[Any]:
+        batches = self.to_pyarrow_batches(expression, **options)
+        return require_complete_iteration(
+            convert_to_expression_shape(pa.table(batch), expression, decimals_as_floats) for batch in batches
         )
 
     def execute(
@@ -155,11 +221,19 @@ class Backend(SQLBackend):
         **options: Any,
     ) -> Any:
         """The columns have the types of `Result.to_pandas`, since Ibis would round integers beside NULLs."""
-        table = self.to_pyarrow_batches(expression, params=params, limit=limit, **options).read_all()
-        if isinstance(expression, ibis.Scalar):
-            return table[0][0].as_py()
-        frame = convert_to_pandas(table, decimals_as_floats)
-        return frame if isinstance(expression, ibis.Table) else frame.iloc[:, 0]
+        table = self._read_table(expression, params=params, limit=limit, **options)
+        return convert_to_expression_shape(table, expression, decimals_as_floats)
+
+    def _create_relation(self, kind: str, name: str, table: ibis.Table, database: Any, overwrite: bool) -> Any:
+        """An exception after the commit, while the new schema is read, has a note that names the commit."""
+        change_notes: list[str] = []
+        with self.con._guard_call(change_notes):
+            self._run_pre_execute_hooks(table)
+            text = (
+                f"CREATE{' OR REPLACE' * overwrite} {kind} {self._quote_name(name, database)} AS {self.compile(table)}"
+            )
+            change_notes += self.con.sql(text)._change_notes
+            return self.table(name, database=database)
 
     def create_table(
         self,
@@ -173,16 +247,40 @@ class Backend(SQLBackend):
         overwrite: bool = False,
     ) -> Any:
         """Runs one statement, so a failure leaves an existing table as it is."""
-        if obj is None and schema is None:
-            raise ValueError("create_table needs `obj` or `schema`")
-        rows = ibis.schema(schema).to_pyarrow().empty_table() if obj is None else obj
-        table = rows if isinstance(rows, ibis.Table) else ibis.memtable(rows)
-        if schema is not None:
-            table = table.select(*ibis.schema(schema).names).cast(schema)
-        self._run_pre_execute_hooks(table)
-        modifiers = " OR REPLACE" * overwrite + " TEMP" * temp
-        self.con.sql(f"CREATE{modifiers} TABLE {self._quote_name(name, database)} AS {self.compile(table)}")
-        return self.table(name, database=database)
+        with self.con._guard_call():
+            if obj is None and schema is None:
+                raise ValueError("create_table needs `obj` or `schema`")
+            rows = ibis.schema(schema).to_pyarrow().empty_table() if obj is None else obj
+            table = rows if isinstance(rows, ibis.Table) else ibis.memtable(rows)
+            if schema is not None:
+                table = table.select(*ibis.schema(schema).names).cast(schema)
+        return self._create_relation("TEMP TABLE" if temp else "TABLE", name, table, database, overwrite)
+
+    def create_view(self, name: str, /, obj: ibis.Table, *, database: Any = None, overwrite: bool = False) -> Any:
+        return self._create_relation("VIEW", name, obj, database, overwrite)
+
+    def insert(self, *arguments: Any, **options: Any) -> None:
+        with self.con._guard_call():
+            super().insert(*arguments, **options)
+
+    def upsert(self, *arguments: Any, **options: Any) -> None:
+        with self.con._guard_call():
+            super().upsert(*arguments, **options)
+
+    def _get_columns_to_insert(
+        self, *, target: str, source: ibis.Table, db: str | None = None, catalog: str | None = None
+    ) -> Any:
+        """Ibis inserts by position once one name differs, even by its case, and so may swap the other columns."""
+        names = self.get_schema(target, catalog=catalog, database=db).names
+        indexes = {fold_name(name): index for index, name in enumerate(names)}
+        if all(fold_name(name) in indexes for name in source.columns):
+            return source.columns
+        if any(indexes.get(fold_name(name), index) != index for index, name in enumerate(source.columns)):
+            raise IbisInputError(
+                f"the columns {source.columns} match those of table {target!r}, {names}, neither by name nor by "
+                "position; rename or reorder them"
+            )
+        return names
 
     def drop_table(self, name: str, /, *, database: Any = None, force: bool = False) -> None:
         self.con.sql(f"DROP TABLE {'IF EXISTS ' * force}{self._quote_name(name, database)}")

@@ -99,7 +99,19 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
             if pa.types.is_decimal128(pa.infer_type(decimals, from_pandas=is_nan_null)):
                 values = decimals
         array = pa.array(values, from_pandas=is_nan_null)
+        if pa.types.is_decimal256(array.type):
+            check_narrow_decimals(present_values)
     return split_days(array) if has_calendar_days and pa.types.is_duration(array.type) else array
+
+
+def check_narrow_decimals(values: list[Any]) -> None:
+    """Decimals that need more than 38 digits together become `DOUBLE`s. That must not round one that alone fits."""
+    for value in values:
+        is_rounded = isinstance(value, Decimal) and value.is_finite() and Decimal(str(float(value))) != value
+        if is_rounded and pa.types.is_decimal128(pa.infer_type([value])):
+            raise TypeError(
+                f"its decimals need more than 38 digits together, and a DOUBLE would round {value}; quantize them"
+            )
 
 
 def convert_list_scalars(values: list[Any], list_type: pa.DataType, has_calendar_days: bool) -> pa.Array:
@@ -360,10 +372,13 @@ def check_has_arrow_values(name: Any, dtype: Any) -> None:
 
 
 def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.ChunkedArray:
-    """PyArrow's own conversion is faster than `convert_values`, and exact for all but times, `float16` and masks."""
+    """PyArrow's own conversion is faster than `convert_values`, and exact for most values.
+
+    The exceptions are times, wide decimals, `float16` and masks.
+    """
     try:
         array = pa.array(values, from_pandas=is_nan_null)
-        if not has_time_type(array.type) and not has_inexact_numpy_value(values):
+        if not has_inexact_type(array.type) and not has_inexact_numpy_value(values):
             return array
     except CONVERSION_ERRORS:
         # `convert_values` accepts some of these values, and raises the error again for the others.
@@ -384,9 +399,11 @@ def has_inexact_numpy_value(values: Collection[Any]) -> bool:
     return any(value_type.__name__ in ("float16", "MaskedArray") for value_type in value_types)
 
 
-def has_time_type(data_type: pa.DataType) -> bool:
+def has_inexact_type(data_type: pa.DataType) -> bool:
     child_types = (data_type.field(index).type for index in range(data_type.num_fields))
-    return pa.types.is_temporal(data_type) or any(map(has_time_type, child_types))
+    return (
+        pa.types.is_temporal(data_type) or pa.types.is_decimal256(data_type) or any(map(has_inexact_type, child_types))
+    )
 
 
 def convert_pandas_frame(frame: "pandas.DataFrame") -> pa.Table:

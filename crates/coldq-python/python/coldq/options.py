@@ -6,7 +6,10 @@ from typing import Any, SupportsFloat, TypedDict, get_type_hints
 
 
 class QueryOptions(TypedDict, total=False):
-    """Keyword arguments of `connect`, where they set defaults, and of the methods that take SQL."""
+    """Keyword arguments of `connect`, where they set defaults, and of the methods that take SQL.
+
+    `None` is the same as omitting the argument.
+    """
 
     dataset_version: int | None
     """The version to read. The default is the latest."""
@@ -39,17 +42,27 @@ class Settings:
     """True if `time_zone` was given for one statement, and so overrides an earlier `SET TimeZone`."""
 
     def apply_options(self, options: QueryOptions) -> "Settings":
-        """Returns a copy with `options`. An unknown name or a wrong type raises `TypeError`."""
+        """Returns a copy with those `options` that are not `None`. An unknown name or a wrong type is a `TypeError`."""
         for name, value in options.items():
             if name not in OPTION_TYPES:
                 raise TypeError(f"there is no option {name!r}; the options are {', '.join(OPTION_TYPES)}")
             if OPTION_TYPES[name] == float | None and not isinstance(value, SupportsFloat | None):
                 raise TypeError(f"{name}={value!r} is not a number; timeout is in seconds and max_cost in dollars")
-        return replace(self, **options)
+        values: dict[str, Any] = {name: value for name, value in options.items() if value is not None}
+        return replace(self, **values)
 
 
 OPTION_TYPES = get_type_hints(QueryOptions)
 OPTION_PARSERS = {"dataset_version": int, "workers": int, "exchange_levels": int, "timeout": float, "max_cost": float}
+
+
+def create_catalog_url(bucket: str | None, path: str) -> str | None:
+    """Converts the host and the path of a `coldq://` URL. `None` selects COLDQ_URL."""
+    if bucket:
+        return f"s3://{bucket}/{path.removeprefix('/')}"
+    if path.strip("/"):
+        raise ValueError(f"the URL has a path but no bucket; write coldq://{path.lstrip('/')}, with two slashes")
+    return None
 
 
 def parse_url_options(options: Mapping[str, Any]) -> dict[str, Any]:

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import pyarrow as pa
 
 from coldq import _native
-from coldq.conversion import check_times, convert_intervals, convert_to_pandas, convert_to_rows
+from coldq.conversion import convert_to_pandas, convert_to_polars, convert_to_rows
 from coldq.errors import ProgrammingError
 from coldq.iteration import require_complete_iteration
 
@@ -111,11 +111,7 @@ class Result:
         return convert_to_pandas(self.to_arrow(), decimals_as_floats)
 
     def to_polars(self) -> "polars.DataFrame":
-        import polars
-
-        table = self.to_arrow()
-        check_times(table, resolution_nanoseconds=1)
-        return polars.DataFrame(convert_intervals(table))
+        return convert_to_polars(self.to_arrow())
 
     def to_rows(self) -> list[tuple[Any, ...]]:
         """Returns Python values. A timestamp with nanoseconds needs pandas."""

@@ -4,21 +4,31 @@ It supports SQLAlchemy 2, and 1.4, which Superset requires.
 """
 
 import re
+from collections.abc import Sequence
 from datetime import datetime
+from decimal import Decimal
 from types import ModuleType
 from typing import TYPE_CHECKING, Any
 
-from sqlalchemy import event, exc, types
+import pyarrow as pa
+from sqlalchemy import exc, types
 from sqlalchemy.dialects.postgresql.base import RESERVED_WORDS
-from sqlalchemy.engine import URL, Connection, ExceptionContext, default
+from sqlalchemy.engine import URL, Connection, default
 from sqlalchemy.sql import compiler
 
 import coldq
 from coldq.inputs import convert_values
-from coldq.options import parse_url_options
+from coldq.options import create_catalog_url, parse_url_options
+from coldq.sqlalchemy_errors import guard_compilation, register_listeners, roll_back_transaction
+from coldq.sqlalchemy_frames import check_written_frame
 
 if TYPE_CHECKING:
-    from sqlalchemy.engine.interfaces import ConnectArgsType, ReflectedColumn, ReflectedPrimaryKeyConstraint
+    from sqlalchemy.engine.interfaces import (
+        ConnectArgsType,
+        IsolationLevel,
+        ReflectedColumn,
+        ReflectedPrimaryKeyConstraint,
+    )
 
 DEFAULT_SCHEMA = "main"
 # The keywords that DuckDB's dialect reserves beyond PostgreSQL's.
@@ -97,6 +107,10 @@ class IdentifierPreparer(compiler.IdentifierPreparer):
 
 
 class StatementCompiler(compiler.SQLCompiler):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        with guard_compilation():
+            super().__init__(*arguments, **options)
+
     def limit_clause(self, select: Any, **options: Any) -> str:
         """The default writes `LIMIT -1` before an offset without a limit."""
         clauses = {"LIMIT": select._limit_clause, "OFFSET": select._offset_clause}
@@ -130,17 +144,30 @@ class StatementCompiler(compiler.SQLCompiler):
         return f"(~({self.process(unary.element, **options)}))"
 
     def visit_floordiv_binary(self, binary: Any, operator: Any, **options: Any) -> str:
-        """The default, `FLOOR(a / b)`, rounds integers to `DOUBLE`. `//` is exact for them, but rounds toward zero."""
-        if any(isinstance(operand.type, types.Numeric | types.Float) for operand in (binary.left, binary.right)):
+        """The default, `FLOOR(a / b)`, divides `DOUBLE`s, in which 0.29 / 0.01 is below 29."""
+        operand_types = binary.left.type, binary.right.type
+        if any(isinstance(operand_type, types.Float) for operand_type in operand_types):
             return super().visit_floordiv_binary(binary, operator, **options)  # type: ignore[no-untyped-call,no-any-return]
-        # An operand without a declared type may be a float, whose quotient has a fraction.
-        quotient = "(A // B - A // B % 1)"
-        template = f"({quotient} - CASE WHEN (A < 0) <> (B < 0) AND {quotient} * B <> A THEN 1 ELSE 0 END)"
+        if all(isinstance(operand_type, types.Integer) for operand_type in operand_types):
+            # `//` is exact for integers. An operand that is declared as one may be a float.
+            quotient = "(A // B - A // B % 1)"
+            has_remainder = f"{quotient} * B <> A"
+        else:
+            # `%` and `*` are exact for decimals, so the second term is the error of the first.
+            estimate = "CAST(A / NULLIF(B, 0) AS HUGEINT)"
+            quotient = f"{estimate} + CAST((A - A % B - {estimate} * B) / NULLIF(B, 0) AS HUGEINT)"
+            has_remainder = "A % B <> 0"
+        # `quotient` is rounded toward zero.
+        template = f"({quotient} - CASE WHEN (A < 0) <> (B < 0) AND {has_remainder} THEN 1 ELSE 0 END)"
         operands = {"A": binary.left, "B": binary.right}
         return re.sub(r"\b[AB]\b", lambda match: f"({self.process(operands[match[0]], **options)})", template)
 
 
 class DefinitionCompiler(compiler.DDLCompiler):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        with guard_compilation():
+            super().__init__(*arguments, **options)
+
     def visit_create_index(self, create: Any, *arguments: Any, **options: Any) -> str:
         """`DataFrame.to_sql` asks for an index, which changes no answer unless it is unique. This launches nothing."""
         if create.element.unique:
@@ -171,6 +198,16 @@ class TypeCompiler(compiler.GenericTypeCompiler):
         """`precision` counts the bits of the mantissa, of which `FLOAT` has 24."""
         return "DOUBLE" if (type_.precision or 0) > 24 else "FLOAT"
 
+    def visit_NUMERIC(self, type_: types.Numeric[Any], **options: Any) -> str:
+        """Without a precision, SQLAlchemy means any decimal, and the engine `DECIMAL(18, 3)`."""
+        if type_.precision is None:
+            raise exc.CompileError(
+                f"{type_!r} would round to three decimal places; give a precision and a scale, such as Numeric(18, 4)"
+            )
+        return f"DECIMAL({type_.precision}, {type_.scale or 0})"
+
+    visit_DECIMAL = visit_NUMERIC
+
     def visit_datetime(self, type_: types.DateTime, **options: Any) -> str:
         name = "TIMESTAMPTZ" if type_.timezone else "TIMESTAMP"
         return f"{name}_NS" if isinstance(type_, NanosecondTimestamp) else name
@@ -179,11 +216,10 @@ class TypeCompiler(compiler.GenericTypeCompiler):
 
 
 class ExecutionContext(default.DefaultExecutionContext):
-    def pre_exec(self) -> None:
-        self.check_deletion()
-        self.check_timestamp_precision()
+    should_autocommit = False
+    """SQLAlchemy 1.4 would call `commit` after each write, and so end the transaction that `BEGIN` has opened."""
 
-    def check_deletion(self) -> None:
+    def pre_exec(self) -> None:
         """`DataFrame.to_sql` would commit the `DELETE`, and leave the table empty if its `INSERT` fails."""
         if self.isdelete and not self.cursor.connection._native.has_transaction():
             raise coldq.ProgrammingError(
@@ -191,24 +227,16 @@ class ExecutionContext(default.DefaultExecutionContext):
                 "or run DELETE as text"
             )
 
-    def check_timestamp_precision(self) -> None:
-        """`DataFrame.to_sql` declares a table of its own, and cuts the values of its timestamps to microseconds."""
-        table = getattr(getattr(self.compiled, "statement", None), "table", None)
-        declared_columns = table.columns if self.isinsert and table is not None else []
-        microsecond_names = {
-            column.name.lower()
-            for column in declared_columns
-            if isinstance(column.type, types.DateTime) and not isinstance(column.type, NanosecondTimestamp)
-        }
-        if not microsecond_names:
-            return
-        description = self.cursor.connection.sql(f"DESCRIBE {self.identifier_preparer.format_table(table)}")
-        for name, type_name, *_ in description.to_rows():
-            if name.lower() in microsecond_names and isinstance(parse_column_type(type_name), NanosecondTimestamp):
-                raise coldq.ProgrammingError(
-                    f"column {name!r} is a {type_name}, but was declared with microseconds; reflect the table, or run "
-                    "INSERT .. FROM frame with `tables`"
-                )
+
+def convert_inserted_values(values: Sequence[Any]) -> pa.Array:
+    """Decimals that need more than 38 digits together become text, which `INSERT` converts one by one."""
+    decimals = [Decimal(value) for value in values if isinstance(value, Decimal) or type(value) is int]
+    is_decimal_column = any(isinstance(value, Decimal) for value in values) and all(map(Decimal.is_finite, decimals))
+    if is_decimal_column and len(decimals) == sum(value is not None for value in values):
+        whole_digit_count = max(max(value.adjusted() + 1, 0) for value in decimals)
+        if whole_digit_count + max(max(-int(value.as_tuple().exponent), 0) for value in decimals) > 38:
+            return pa.array([None if value is None else f"{Decimal(value):f}" for value in values])
+    return convert_values(values, has_calendar_days=True)
 
 
 class ColdqDialect(default.DefaultDialect):
@@ -234,11 +262,12 @@ class ColdqDialect(default.DefaultDialect):
 
     @classmethod
     def engine_created(cls, engine: Any) -> None:
-        event.listen(engine, "handle_error", copy_exception_notes)
+        register_listeners(engine)
 
     def create_connect_args(self, url: URL) -> "ConnectArgsType":
         options = parse_url_options({name: values[-1] for name, values in url.normalized_query.items()})
-        return [f"s3://{url.host}/{url.database or ''}"] if url.host else [], options
+        catalog_url = create_catalog_url(url.host, f"/{url.database or ''}")
+        return [] if catalog_url is None else [catalog_url], options
 
     def _get_default_schema_name(self, connection: Connection) -> str:
         return DEFAULT_SCHEMA
@@ -249,8 +278,22 @@ class ColdqDialect(default.DefaultDialect):
         if not (match and context.isinsert):
             return super().do_executemany(cursor, statement, parameters, context)  # type: ignore[no-untyped-call,no-any-return]
         columns = zip(*parameters, strict=True)
-        rows = {f"c{index}": convert_values(column, has_calendar_days=True) for index, column in enumerate(columns)}
-        cursor.rowcount = cursor.connection.sql(f'{match[1]} FROM "#rows"', tables={"#rows": rows}).row_count
+        rows = {f"c{index}": convert_inserted_values(column) for index, column in enumerate(columns)}
+        # A local column without a type is an `INTEGER`, which does not convert to a time.
+        selection = ", ".join("NULL" if pa.types.is_null(column.type) else name for name, column in rows.items())
+        text = f'{match[1]} SELECT {selection} FROM "#rows"'
+        cursor.rowcount = cursor.connection.sql(text, tables={"#rows": rows}).row_count
+
+    def get_isolation_level(self, dbapi_connection: Any) -> "IsolationLevel":
+        """Each statement commits by itself until `BEGIN`. Without this level, JupySQL would commit after each one."""
+        return "AUTOCOMMIT"
+
+    def set_isolation_level(self, dbapi_connection: Any, level: str) -> None:
+        if level != "AUTOCOMMIT":
+            raise exc.ArgumentError(f"isolation_level={level!r} is not supported; execute BEGIN for a transaction")
+
+    def do_rollback(self, dbapi_connection: Any) -> None:
+        roll_back_transaction(dbapi_connection)
 
     def do_ping(self, dbapi_connection: Any) -> bool:
         """There is no server that could have dropped the connection, and `SELECT 1` would launch a worker."""
@@ -270,7 +313,12 @@ class ColdqDialect(default.DefaultDialect):
         return self._list_names(connection, schema, "view")
 
     def has_table(self, connection: Connection, table_name: str, schema: str | None = None, **options: Any) -> bool:
-        return table_name.lower() in map(str.lower, self._list_names(connection, schema, "table", "view", "temporary"))
+        """This is the first call of `DataFrame.to_sql`."""
+        names = self._list_names(connection, schema, "table", "view", "temporary")
+        table_exists = table_name.lower() in map(str.lower, names)
+        with connection.connection._guard_call():
+            check_written_frame(table_name, table_exists)
+        return table_exists
 
     def get_columns(
         self, connection: Connection, table_name: str, schema: str | None = None, **options: Any
@@ -297,11 +345,3 @@ if hasattr(types, "Uuid"):
 else:
     # The names of SQLAlchemy 1.4.
     ColdqDialect.dbapi, ColdqDialect.type_compiler = ColdqDialect.import_dbapi, TypeCompiler  # type: ignore[assignment]
-
-
-def copy_exception_notes(context: ExceptionContext) -> None:
-    """The notes name committed changes. pandas wraps the exception once more, and keeps only its message."""
-    if context.sqlalchemy_exception is not None:
-        for note in getattr(context.original_exception, "__notes__", []):
-            context.sqlalchemy_exception.add_note(note)
-            context.sqlalchemy_exception.add_detail(note)

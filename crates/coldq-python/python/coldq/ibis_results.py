@@ -1,0 +1,37 @@
+"""Gives the rows of an Ibis expression the types that Ibis has inferred, where those can hold the engine's values."""
+
+import ibis
+import pyarrow as pa
+
+from coldq.conversion import NANOSECONDS_PER_DAY, convert_decimals, convert_intervals
+
+
+def choose_type(actual: pa.DataType, inferred: pa.DataType) -> pa.DataType:
+    """Ibis gives arithmetic the type of an operand: `price * 0.5` the price's scale, and `ts - ts` whole seconds."""
+    if pa.types.is_decimal(inferred) and (pa.types.is_decimal(actual) or pa.types.is_floating(actual)):
+        return actual
+    if pa.types.is_floating(inferred) and pa.types.is_float64(actual):
+        return actual
+    if pa.types.is_timestamp(inferred) and pa.types.is_timestamp(actual):
+        return pa.timestamp(actual.unit, inferred.tz)
+    if pa.types.is_list(inferred) and pa.types.is_list(actual):
+        return pa.list_(choose_type(actual.value_type, inferred.value_type))
+    return actual if pa.types.is_nested(actual) else inferred
+
+
+def convert_result(table: pa.Table, schema: ibis.Schema) -> pa.Table:
+    """The result's types depend only on the two schemas. A value that does not fit raises an error."""
+    from pyarrow import compute
+
+    columns = []
+    for column, dtype in zip(convert_intervals(table).columns, schema.types, strict=True):
+        if dtype.is_interval():
+            # The difference of two dates is a number of days.
+            if pa.types.is_integer(column.type) and dtype.unit.short == "D":
+                column = compute.multiply_checked(column, NANOSECONDS_PER_DAY).cast(pa.duration("ns"))
+            columns.append(column)
+            continue
+        if dtype.is_floating():
+            column = convert_decimals(pa.table([column], ["value"]), decimals_as_floats=True).column(0)
+        columns.append(column.cast(choose_type(column.type, dtype.to_pyarrow())))
+    return pa.table(columns, list(schema.names))
