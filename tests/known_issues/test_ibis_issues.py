@@ -1,0 +1,22 @@
+"""Values that Ibis changes before the backend is loaded."""
+
+import subprocess
+import sys
+
+import pytest
+
+from harness.process import build_environment
+from tests.support.client_fixtures import package_path  # noqa: F401
+
+SCRIPT = """import ibis, pandas
+literal = ibis.literal(pandas.Timestamp("2026-01-05 14:30:00.000000500"))
+print(pandas.Timestamp(ibis.connect("coldq://").execute(literal)).nanosecond)"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Ibis cuts the literal before any code of coldq runs")
+def test_literal_that_is_built_before_connecting_keeps_its_nanoseconds(cloud, package_path):  # noqa: F811
+    environment = build_environment({**cloud.variables, "PYTHONPATH": str(package_path)})
+    process = subprocess.run(
+        [sys.executable, "-c", SCRIPT], env=environment, capture_output=True, text=True, check=True
+    )
+    assert process.stdout == "500\n"
