@@ -3,11 +3,14 @@
 import re
 import sys
 from decimal import Decimal
+from importlib import metadata
+from types import SimpleNamespace
 
 import pandas
 import polars
 import pytest
 import sqlalchemy
+import sqlglot
 from sqlalchemy.dialects import registry
 
 ENTRY_POINT = ("coldq", "coldq.sqlalchemy_dialect", "ColdqDialect")
@@ -121,3 +124,21 @@ for end in ["ROLLBACK", "INSERT INTO t VALUES ('n/a'); COMMIT", "INSERT INTO t V
     variables["COLDQ_URL"] = f"s3://coldq/jupysql/{tmp_path.name}"
     stdout, stderr = start_process(sys.executable, "-c", script, variables=variables).communicate(timeout=120)
     assert re.findall("rows: (.*)", stdout) == ["[(1,)]", "[(1,)]", "[(2,)]"], stdout + stderr
+
+
+def test_superset_rewrites_a_statement_without_changing_its_rows(connection, monkeypatch):
+    # Superset's dependencies conflict with the tests', so these are stubs of version 6.1.
+    dialects = {}
+    modules = {
+        "superset.db_engine_specs.base": SimpleNamespace(BaseEngineSpec=object),
+        "superset.db_engine_specs.duckdb": SimpleNamespace(
+            DuckDBEngineSpec=SimpleNamespace(_time_grain_expressions={})
+        ),
+        "superset.sql.parse": SimpleNamespace(SQLGLOT_DIALECTS=dialects),
+    }
+    for name, module in modules.items():
+        monkeypatch.setitem(sys.modules, name, module)
+    (entry_point,) = metadata.entry_points(group="superset.db_engine_specs", name="coldq")
+    dialect = dialects[entry_point.load().engine]
+    sql = "SELECT id / 1_000, id // 2 FROM samples ORDER BY size NULLS FIRST"
+    assert connection.sql(sqlglot.transpile(sql, read=dialect)[0]).to_rows() == connection.sql(sql).to_rows()
