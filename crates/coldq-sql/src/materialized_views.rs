@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coldq_catalog::{DatasetVersion, Materialization, PartitionRange};
+use coldq_functions::kernels::calendar::get_zone_rules_version;
 use coldq_functions::types::format_type;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
@@ -15,6 +16,10 @@ use crate::definitions::Definitions;
 use crate::overloads::Resolver;
 use crate::parser::SAMPLE_MARKER;
 use crate::{References, SqlOptions, Tables};
+
+/// Raise it in each release that changes the rows that some query gives for the same files, or how a view's rows are
+/// stored. All stored partitions are then computed again. The parts of `table optimize` stay valid.
+const SEMANTICS_REVISION: u32 = 1;
 
 #[derive(Debug, Clone)]
 pub struct MaterializedView {
@@ -48,7 +53,7 @@ pub struct ViewInput {
 
 #[derive(Debug)]
 pub struct ViewAnalysis {
-    /// The texts that give the view its meaning, and its column types.
+    /// The texts that give the view its meaning, its column types, and the revisions of the dialect and the time zones.
     pub definitions: Vec<String>,
     pub inputs: Vec<ViewInput>,
     pub partition_column_index: usize,
@@ -116,6 +121,7 @@ impl MaterializedView {
         let bound = Binder::new(&resolver, &tables, &options, shared).bind_partitions(name, self, None)?;
         let types = bound.list_column_types();
         texts.extend(types.iter().map(format_type));
+        texts.extend([SEMANTICS_REVISION.to_string(), get_zone_rules_version().to_owned()]);
         Ok(ViewAnalysis {
             definitions: texts,
             partition_column_index: bound.partition_column_index,
