@@ -42,8 +42,14 @@ class Part:
     sources: frozenset[File]
     order: Order
     deleted_rows: frozenset[tuple[File, Row]] = frozenset()
+    stored_days: tuple[int, ...] = field(default=(), compare=False)
+    """Set by a `DELETE` of some rows: the days of the rows in the part's files, also of those in their bitmaps."""
+    bitmap_days: frozenset[int] = frozenset()
+    """The days of the rows in those bitmaps."""
 
     def list_days(self) -> list[int]:
+        if self.stored_days:
+            return list(self.stored_days)
         return [row.day for file in self.sources for row in file.rows if (file, row) not in self.deleted_rows]
 
     def may_have_days(self, days: list[int]) -> bool:
@@ -280,25 +286,37 @@ def predict_insert(table: Table, row: Row) -> set[Outcome]:
     return {Outcome(successor if table.exists else table, table.exists)}
 
 
+def delete_from_part(table: Table, part: Part, selected_rows: set[tuple[File, Row]], emptied_files: set[File]) -> Part:
+    """A partitioned part has one file for each day, and loses a file with its last row."""
+    sources = part.sources - emptied_files
+    table = replace(table, deleted_rows=table.deleted_rows | selected_rows)
+    kept_days = {row.day for row in table.read_rows(sources)}
+    stored_days = tuple(day for day in part.list_days() if day in kept_days or not part.order.is_partitioned)
+    bitmap_days = part.bitmap_days | {row.day for file, row in selected_rows if file in part.sources}
+    return Part(sources, part.order, table.select_deleted_rows(sources), stored_days, bitmap_days & set(stored_days))
+
+
 def predict_delete(table: Table, listing: Listing, is_selected: Callable[[Row], bool]) -> set[Outcome]:
     if not table.exists:
         return {Outcome(table, False)}
     rows = {(file, row) for file in table.base_files for row in file.rows} - table.deleted_rows
     selected_rows = {(file, row) for file, row in rows if is_selected(row)}
     changed_files, kept_files = ({file for file, _ in pairs} for pairs in (selected_rows, rows - selected_rows))
-    dropped_parts = {part for part in table.parts if part.sources & changed_files}
+    dropped_parts, next_parts = {part for part in table.parts if part.sources & changed_files}, set()
     for part in dropped_parts:
         if not part.sources & kept_files:
             changed_files |= part.sources
         elif not select_listed_files(part.sources) <= listing.files - listing.archived_files:
             return {Outcome(table, False)}
+        else:
+            next_parts.add(delete_from_part(table, part, selected_rows, changed_files - kept_files))
     base_files, listed_files = table.base_files - (changed_files - kept_files), select_listed_files(changed_files)
     groups = [listed_files, *(part.sources for part in dropped_parts if not part.sources & kept_files)]
     merged_files = [File(None, "", tuple(row for file in files for row in file.rows)) for files in groups]
     successor = replace(
         table,
         base_files=base_files,
-        parts=table.parts - dropped_parts,
+        parts=table.parts - dropped_parts | next_parts,
         retired_files=table.retired_files | listed_files - kept_files,
         remembered_files=table.remembered_files | listed_files,
         merged_ranges=table.merged_ranges.union(divide_by_day(merged_files[0]), merged_files[1:]),

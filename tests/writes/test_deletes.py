@@ -55,6 +55,8 @@ def test_invalid_statements_change_nothing(table):
         "DELETE FROM t LIMIT 1": "expected the end",
         "DELETE FROM t WHERE id > 1 LIMIT 1": "LIMIT",
         "DELETE FROM t WHERE id = 1) OR (true": "expected the end",
+        "DELETE FROM t WHERE SELECT true": "syntax error",
+        "DELETE FROM t WHERE (SELECT true) UNION (SELECT true)": "syntax error",
         "DELETE FROM t USING v UNION FROM t, v": "only tables and joins",
         "DELETE FROM t RETURNING id": "RETURNING is not supported",
         "DELETE FROM t WHERE max(id) > 1": "WHERE",
@@ -107,9 +109,9 @@ def test_conditions_see_the_sorted_part_and_not_its_sources(table):
         assert_is_refused(table, f"DELETE FROM t WHERE {condition}", "table promote")
     table.run_sql("DELETE FROM t WHERE filename LIKE '%/b.parquet'")
     table.run_sql("DELETE FROM t WHERE id = (SELECT id FROM t WHERE rowid = 3)")
-    assert read_ids(table) == [0, 1, 2, 5, 4]
+    assert read_ids(table) == [0, 1, 2, 4, 5]
     table.promote_parts("--partition", "day=1")
-    table.run_sql("DELETE FROM t WHERE rowid IN (0, 3)")
+    table.run_sql("DELETE FROM t WHERE rowid = 0; DELETE FROM main.t WHERE main.t.id = 5")
     assert table.run_sql("SELECT rowid, id, row_number() OVER () FROM t ORDER BY 1") == ["1,1,1", "2,2,2", "4,4,3"]
     table.optimize_files()
     assert table.run_sql("SELECT rowid, id FROM t ORDER BY 1") == ["0,1", "1,2", "2,4"]

@@ -41,6 +41,7 @@ pub use manifests::manifest::{DataFile, Granularity, ManifestContents, ManifestR
 pub use manifests::statistics::{ColumnStatistics, Containers, describe_row_groups};
 pub use tables::add_tables::{AddedTables, TableSelection, add_tables, remove_tables};
 pub use tables::deleted_rows::{MAX_BITMAP_BYTES, SelectedRows};
+pub use tables::position_gaps::PositionGaps;
 pub use tables::state::{MissingFiles, Part, PartSelection, RefreshChoices, TableOrder, TableState};
 pub use tables::table::{TableColumn, TableRecord, TableSettings};
 pub use tables::table_builder::{IndexedFile, index_objects};

@@ -27,6 +27,18 @@ impl VirtualColumn {
         Self::ALL.into_iter().chain([Self::IsDeleted]).find(|column| column.get_field_name() == name)
     }
 
+    /// Returns the name that a stored column has in its table's schema, if `name` is that of a virtual column there. Only
+    /// the letter case differs, which the files' columns need not match.
+    pub fn escape_stored_name(name: &str) -> Option<String> {
+        Self::from_field_name(name).map(|_| name.replacen("__coldq", "__coldQ", 1))
+    }
+
+    /// Reverses [`Self::escape_stored_name`].
+    pub fn unescape_stored_name(field_name: &str) -> &str {
+        let name = field_name.strip_prefix("__coldQ").map(|suffix| format!("__coldq{suffix}"));
+        name.and_then(|name| Self::from_field_name(&name)).map_or(field_name, |column| column.get_field_name())
+    }
+
     /// Returns the name in the table's schema, which leaves the SQL name to a stored column.
     pub const fn get_field_name(self) -> &'static str {
         match self {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use coldq_catalog::{ColumnStatistics, Containers, Granularity, ManifestContents, TableColumn};
+use coldq_catalog::{
+    ColumnStatistics, Containers, Granularity, ManifestContents, ManifestRecord, PositionGaps, TableColumn, TableRecord,
+};
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::error::{DataFusionError, Result};
@@ -155,7 +157,7 @@ pub(crate) struct SplitPlanner {
     column_indices: Vec<usize>,
 }
 
-/// A manifest's index in the table, and the position of its first row.
+/// A manifest's index in the table, and the index of its first row among all stored rows.
 type ManifestReference = (usize, u64);
 
 pub(crate) fn compute_first_positions(first_position: u64, row_counts: &[u64]) -> Vec<u64> {
@@ -173,17 +175,27 @@ impl SplitPlanner {
         Self { table: table.clone(), definition, column_indices }
     }
 
-    fn list_manifest_positions(&self) -> Vec<u64> {
+    fn list_first_row_indices(&self) -> Vec<u64> {
         compute_first_positions(0, &self.table.record.manifests.iter().map(|manifest| manifest.row_count).collect_vec())
+    }
+
+    /// Returns the positions of the first and the last row of each manifest.
+    fn list_manifest_positions(&self) -> (Vec<u64>, Vec<u64>) {
+        let TableRecord { manifests, position_gaps, .. } = &*self.table.record;
+        let compute_bounds = |(row_index, manifest): (u64, &ManifestRecord)| {
+            let last_index = row_index + manifest.row_count.saturating_sub(1);
+            (position_gaps.compute_position(row_index), position_gaps.compute_position(last_index))
+        };
+        std::iter::zip(self.list_first_row_indices(), manifests).map(compute_bounds).unzip()
     }
 
     /// Returns one split for each manifest that survives pruning. Its file has only a position and a row count.
     pub fn plan_manifest_splits(&self) -> Result<SplitSet> {
         let mut containers = self.table.record.describe_manifests(&self.column_indices).map_err(convert_error)?;
-        let (first_positions, row_counts) = (self.list_manifest_positions(), &containers.row_counts);
-        containers
-            .columns
-            .extend(self.list_virtual_columns().map(|column| describe_manifests(column, &first_positions, row_counts)));
+        let ((first_positions, last_positions), row_counts) = (self.list_manifest_positions(), &containers.row_counts);
+        containers.columns.extend(
+            self.list_virtual_columns().map(|column| describe_manifests(column, &first_positions, &last_positions)),
+        );
         let create_split = |(index, &row_count): (usize, &u64)| Split {
             file: Arc::new(ScanFile { first_position: first_positions[index], row_count, ..ScanFile::default() }),
             first_row: 0,
@@ -200,9 +212,12 @@ impl SplitPlanner {
 
     /// Reads the manifests of `manifest_splits`, which are some of [`Self::plan_manifest_splits`].
     pub async fn plan_splits(&self, manifest_splits: &[Split]) -> Result<SplitSet> {
-        let first_positions = self.list_manifest_positions();
+        let ((first_positions, _), row_indices) = (self.list_manifest_positions(), self.list_first_row_indices());
         // Of several manifests with one position, only the last has rows.
-        let find_manifest = |position| (first_positions.partition_point(|&other| other <= position) - 1, position);
+        let find_manifest = |position| {
+            let index = first_positions.partition_point(|&other| other <= position) - 1;
+            (index, row_indices[index])
+        };
         let mut manifests = manifest_splits.iter().map(|split| find_manifest(split.file.first_position)).collect_vec();
         let max_count =
             if self.emits_sort_key_and_time() { MAX_MERGED_ROW_GROUP_COUNT } else { MAX_PLANNED_ROW_GROUP_COUNT };
@@ -275,12 +290,13 @@ impl SplitPlanner {
 
     fn decode_manifest(
         &self,
-        (index, first_position): ManifestReference,
+        (index, row_index): ManifestReference,
         granularity: Granularity,
         sections: &[Bytes],
     ) -> Result<SplitSet> {
         let contents = self.table.record.manifests[index].decode_contents(sections, granularity, &self.column_indices);
-        let mut set = create_splits(contents.map_err(convert_error)?, granularity, first_position);
+        let gaps = &self.table.record.position_gaps;
+        let mut set = create_splits(contents.map_err(convert_error)?, granularity, row_index, gaps);
         for column in self.list_virtual_columns() {
             let containers = set.splits.iter().map(|split| (&*split.file, split.get_rows())).collect_vec();
             set.containers.columns.push(describe_virtual_column(column, &self.definition.bucket, &containers));
@@ -293,7 +309,12 @@ fn keep_needed_manifests(manifests: Vec<ManifestReference>, parts: &[SplitSet]) 
     manifests.into_iter().zip(parts).filter(|(_, part)| !part.splits.is_empty()).map(|(manifest, _)| manifest).collect()
 }
 
-fn create_splits(contents: ManifestContents, granularity: Granularity, mut first_position: u64) -> SplitSet {
+fn create_splits(
+    contents: ManifestContents,
+    granularity: Granularity,
+    mut row_index: u64,
+    gaps: &PositionGaps,
+) -> SplitSet {
     let ManifestContents { files, containers } = contents;
     let mut splits: Vec<Split> = Vec::with_capacity(containers.get_container_count());
     for file in files {
@@ -320,7 +341,7 @@ fn create_splits(contents: ManifestContents, granularity: Granularity, mut first
             row_group_count,
             layout_index,
             storage_class,
-            first_position,
+            first_position: gaps.compute_position(row_index),
             partition_path,
             deleted_rows,
         });
@@ -341,7 +362,7 @@ fn create_splits(contents: ManifestContents, granularity: Granularity, mut first
             });
             first_row += row_count;
         }
-        first_position += row_count;
+        row_index += row_count;
     }
     SplitSet { splits, containers }
 }

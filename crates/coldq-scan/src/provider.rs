@@ -58,7 +58,12 @@ impl std::fmt::Debug for ParquetTable {
 }
 
 impl ParquetTable {
-    pub fn new(store: Arc<dyn ObjectStore>, name: &str, record: Arc<TableRecord>) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, name: &str, mut record: Arc<TableRecord>) -> Self {
+        for index in 0..record.columns.len() {
+            if let Some(field_name) = VirtualColumn::escape_stored_name(&record.columns[index].name) {
+                Arc::make_mut(&mut record).columns[index].name = field_name;
+            }
+        }
         let columns = record.columns.iter().cloned().chain(VirtualColumn::ALL.map(create_table_column)).collect_vec();
         Self {
             store,

@@ -51,16 +51,15 @@ pub(crate) fn describe_virtual_column(
 pub(crate) fn describe_manifests(
     column: VirtualColumn,
     first_positions: &[u64],
-    row_counts: &[u64],
+    last_positions: &[u64],
 ) -> ColumnStatistics {
-    let compute_bounds = |is_upper: bool| match column {
-        VirtualColumn::Position => Arc::new(Int64Array::from_iter_values(
-            std::iter::zip(first_positions, row_counts)
-                .map(|(first, count)| (first + u64::from(is_upper) * count.saturating_sub(1)) as i64),
-        )),
-        _ => new_null_array(&column.get_data_type(), row_counts.len()),
+    let create_bounds = |positions: &[u64]| match column {
+        VirtualColumn::Position => {
+            Arc::new(Int64Array::from_iter_values(positions.iter().map(|&position| position as i64)))
+        }
+        _ => new_null_array(&column.get_data_type(), positions.len()),
     };
-    create_statistics(compute_bounds(false), compute_bounds(true))
+    create_statistics(create_bounds(first_positions), create_bounds(last_positions))
 }
 
 fn create_statistics(minimums: ArrayRef, maximums: ArrayRef) -> ColumnStatistics {

@@ -1,5 +1,8 @@
 //! Finds the leaves of a table's columns whose Parquet type the engine represents by a similar type.
 
+use std::collections::HashSet;
+
+use bytes::Bytes;
 use coldq_encoding::{SubstitutedType, SubstitutedTypes, UUID_TEXT_FIELD_ID, is_substitute, list_leaf_types};
 use itertools::{Itertools, izip};
 use parquet::basic::LogicalType;
@@ -72,18 +75,60 @@ impl TableRecord {
         has_text.into_iter().positions(|has_text| has_text).collect()
     }
 
+    fn decode_all_layouts(&self) -> Vec<FileLayout> {
+        self.layouts.iter().chain(&self.upgrade.original_layouts).flat_map(|bytes| FileLayout::decode(bytes)).collect()
+    }
+
+    /// Only layouts tell a UUID from text. This adds those of `deleted_layouts` that decide a column's substituted types,
+    /// so that the remaining rows keep their values.
+    pub(crate) fn keep_substituted_types<'a>(&mut self, deleted_layouts: impl Iterator<Item = &'a Bytes>) {
+        let own_layouts: HashSet<&Bytes> = self.layouts.iter().collect();
+        let candidates = deleted_layouts.filter(|bytes| !own_layouts.contains(bytes)).unique();
+        let candidates = candidates.filter_map(|bytes| Some((bytes, FileLayout::decode(bytes).ok()?)));
+        // A layout without such a leaf matters only beside one that has it.
+        let candidates = candidates.sorted_by_key(|(_, layout)| !has_substituted_leaf(layout)).collect_vec();
+        if candidates.is_empty() {
+            return;
+        }
+        let list_types = |layouts: &[FileLayout]| {
+            let columns = self.describe_substitutions(layouts).into_iter();
+            columns.map(|column| column.types.iter().any(Option::is_some).then_some(column.types)).collect_vec()
+        };
+        let (mut layouts, mut kept_layouts) = (self.decode_all_layouts(), Vec::new());
+        let (own_count, mut types) = (layouts.len(), list_types(&layouts));
+        let (encoded_candidates, candidates): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
+        layouts.extend(candidates);
+        let expected_types = list_types(&layouts);
+        for (bytes, layout) in std::iter::zip(encoded_candidates, layouts.split_off(own_count)) {
+            if types == expected_types {
+                break;
+            }
+            layouts.push(layout);
+            let next_types = list_types(&layouts);
+            if next_types == types {
+                layouts.pop();
+            } else {
+                types = next_types;
+                kept_layouts.push(bytes.clone());
+            }
+        }
+        self.layouts.append(&mut kept_layouts);
+    }
+
     /// Returns one entry for each column. A leaf has a substituted type if some file gives it one, unless the user has
     /// declared the column's type.
     pub fn list_substitutions(&self) -> Vec<ColumnSubstitution> {
-        let mut layouts = self.decode_layouts();
-        layouts.extend(self.upgrade.original_layouts.iter().flat_map(|bytes| FileLayout::decode(bytes)));
+        self.describe_substitutions(&self.decode_all_layouts())
+    }
+
+    fn describe_substitutions(&self, layouts: &[FileLayout]) -> Vec<ColumnSubstitution> {
         if !layouts.iter().any(has_substituted_leaf) {
             return vec![ColumnSubstitution::default(); self.columns.len()];
         }
         let describe_column = |column: &TableColumn| {
             let mut substitution = ColumnSubstitution::default();
             let is_declared_implicitly = self.is_declared_implicitly(column);
-            let leaves = list_leaf_types(&column.data_type).into_iter().zip(list_stored_leaves(column, &layouts));
+            let leaves = list_leaf_types(&column.data_type).into_iter().zip(list_stored_leaves(column, layouts));
             for (leaf_type, leaves) in leaves.filter(|(leaf_type, _)| is_substitute(leaf_type)) {
                 let has_text = !leaves.iter().all(is_uuid) || column.is_partition && self.snapshot.is_none();
                 let is_plain_text = column.is_declared && (has_text || !is_declared_implicitly);

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use roaring::{MultiOps, RoaringTreemap};
 
-use crate::{CatalogError, DataFile, Result};
+use crate::{CatalogError, DataFile, PositionGaps, Result};
 
 /// A query downloads a table's bitmaps with the manifests, and uploads them with its plan: about 3 s for this many bytes.
 pub const MAX_BITMAP_BYTES: usize = 64 << 20;
@@ -44,6 +44,22 @@ fn encode_bitmap(mut rows: RoaringTreemap) -> Bytes {
     bytes.into()
 }
 
+/// Subtracts `start` from each of `positions`. The time depends on the number of runs, and so on the encoded size.
+fn subtract_start(positions: &RoaringTreemap, start: u64) -> RoaringTreemap {
+    let mut row_numbers = RoaringTreemap::new();
+    for (high_bits, bitmap) in positions.bitmaps() {
+        let (mut runs, shift) =
+            (bitmap.iter(), |low_bits: u32| (u64::from(high_bits) << 32) + u64::from(low_bits) - start);
+        while let Some(run) = runs.next_range() {
+            match (shift(*run.start()), shift(*run.end())) {
+                (first, last) if first == last => _ = row_numbers.insert(first),
+                (first, last) => _ = row_numbers.insert_range(first..=last),
+            }
+        }
+    }
+    row_numbers
+}
+
 pub(crate) fn check_bitmap_size(byte_count: usize) -> Result<()> {
     if byte_count > MAX_BITMAP_BYTES { Err(CatalogError::BitmapsTooLarge(MAX_BITMAP_BYTES)) } else { Ok(()) }
 }
@@ -51,6 +67,17 @@ pub(crate) fn check_bitmap_size(byte_count: usize) -> Result<()> {
 impl DataFile {
     pub(crate) fn decode_deleted_rows(&self) -> Result<RoaringTreemap> {
         Ok(self.deleted_rows.as_deref().map(decode_bitmap).transpose()?.unwrap_or_default())
+    }
+
+    pub(crate) fn encode_all_rows(&self) -> Bytes {
+        let mut rows = RoaringTreemap::new();
+        rows.insert_range(0..self.row_count);
+        encode_bitmap(rows)
+    }
+
+    /// A written file can be a base file although all its rows are deleted.
+    pub fn has_remaining_rows(&self) -> bool {
+        !self.decode_deleted_rows().is_ok_and(|rows| rows.len() == self.row_count)
     }
 }
 
@@ -67,13 +94,18 @@ impl SelectedRows {
         self.file_keys.is_empty() && self.bitmaps.iter().all(RoaringTreemap::is_empty)
     }
 
-    /// `files` is the list that the query has read.
-    pub(crate) fn divide_among_files<'a>(self, files: impl Iterator<Item = &'a DataFile>) -> Result<FileDeletions> {
-        let (positions, mut deletions, mut end) = (self.bitmaps.union(), FileDeletions::new(), 0);
+    /// `files` is the list that the query has read, and `gaps` are those of its record.
+    pub(crate) fn divide_among_files<'a>(
+        self,
+        files: impl Iterator<Item = &'a DataFile>,
+        gaps: &PositionGaps,
+    ) -> Result<FileDeletions> {
+        let (positions, mut deletions, mut row_index) = (self.bitmaps.union(), FileDeletions::new(), 0);
         let extent = positions.min().unwrap_or(0)..positions.max().map_or(0, |position| position + 1);
         for file in files {
-            let (start, mut selected) = (end, RoaringTreemap::new());
-            end += file.row_count;
+            let (start, mut selected) = (gaps.compute_position(row_index), RoaringTreemap::new());
+            let end = start + file.row_count;
+            row_index += file.row_count;
             if start < extent.end && extent.start < end {
                 selected.insert_range(start..end);
                 selected &= &positions;
@@ -83,9 +115,8 @@ impl SelectedRows {
                 let earlier_rows = file.decode_deleted_rows()?;
                 let visible_count = file.row_count - earlier_rows.len();
                 let row_count = if is_whole { visible_count } else { selected.len() };
-                let row_numbers = selected.iter().map(|position| position - start);
-                let bitmap = (row_count < visible_count)
-                    .then(|| encode_bitmap(earlier_rows | RoaringTreemap::from_iter(row_numbers)));
+                let bitmap =
+                    (row_count < visible_count).then(|| encode_bitmap(earlier_rows | subtract_start(&selected, start)));
                 deletions.insert(file.key.clone(), FileDeletion { row_count, bitmap });
             }
         }

@@ -2,6 +2,7 @@
 
 pub(crate) mod add_tables;
 pub(crate) mod deleted_rows;
+pub(crate) mod position_gaps;
 pub(crate) mod restored_files;
 pub(crate) mod state;
 mod state_storage;

@@ -8,7 +8,7 @@ use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::upgrade::UpgradeState;
-use crate::{CatalogError, Containers, ManifestRecord, Result, SnapshotRecord, TableOrder};
+use crate::{CatalogError, Containers, ManifestRecord, PositionGaps, Result, SnapshotRecord, TableOrder};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableColumn {
@@ -61,13 +61,14 @@ pub struct TableRecord {
     /// The files were found under this location.
     pub url: ObjectLocation,
     pub columns: Vec<TableColumn>,
-    /// The distinct results of [`crate::FileLayout::encode`].
+    /// The distinct results of [`crate::FileLayout::encode`]. See also [`Self::keep_substituted_types`].
     pub layouts: Vec<Bytes>,
     /// The columns by which each file's rows are declared, or appear, to ascend. Nothing has checked it.
     pub sort_hint: Vec<usize>,
     pub byte_count: u64,
     /// The rows in the scan list's bitmaps, unless `snapshot` counts them.
     pub(crate) deleted_row_count: u64,
+    pub position_gaps: PositionGaps,
     /// The scan list.
     pub manifests: Vec<ManifestRecord>,
     /// For each column, its encoded statistics per manifest.
@@ -123,7 +124,7 @@ impl TableRecord {
         self.snapshot.map_or(self.deleted_row_count, |snapshot| snapshot.deleted_row_count)
     }
 
-    /// If true, the positions of the rows have gaps.
+    /// Returns true if a file of the scan list has a bitmap.
     pub fn has_deleted_rows(&self) -> bool {
         self.count_deleted_rows() > 0
     }

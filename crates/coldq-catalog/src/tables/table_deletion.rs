@@ -1,8 +1,8 @@
 //! Builds the record that a table has after a `DELETE`.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use coldq_aws::StorageClass;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
@@ -11,7 +11,8 @@ use crate::tables::deleted_rows::{FileDeletions, check_bitmap_size};
 use crate::tables::state::FileStatistics;
 use crate::tables::table_builder::{CONCURRENT_FOOTER_COUNT, IndexSource};
 use crate::{
-    Catalog, CatalogError, IndexedFile, Part, Result, SelectedRows, TableFiles, TableOrder, TableRecord, TableState,
+    Catalog, CatalogError, IndexedFile, Part, PositionGaps, Result, SelectedRows, TableFiles, TableOrder, TableRecord,
+    TableState,
 };
 
 pub struct PlannedDeletion<'a> {
@@ -41,7 +42,7 @@ impl Catalog {
         if record.upgrade.has_outdated_index() && !record.is_created() || state.parts.iter().any(Part::is_outdated) {
             return Err(CatalogError::RefreshRequired(record.url.clone()));
         }
-        let deletions = rows.divide_among_files(files.iterate_files())?;
+        let deletions = rows.divide_among_files(files.iterate_files(), &record.position_gaps)?;
         Ok(PlannedDeletion {
             row_count: deletions.values().map(|deletion| deletion.row_count).sum(),
             sources: state.list_divided_sources(&deletions),
@@ -82,31 +83,29 @@ impl PlannedDeletion<'_> {
         let reads = futures::stream::iter(reads.collect_vec()).buffer_unordered(CONCURRENT_FOOTER_COUNT);
         reads.try_collect::<()>().await?;
         let record = self.files.build_record(self.sources.clone()).await?;
+        let record = TableRecord { position_gaps: PositionGaps::default(), ..record };
         let statistics = catalog.load_files(&record, &self.files.column_indices).await?.index_statistics();
         self.statistics.append_files(statistics)?;
         Ok(Some(Arc::new(record)))
     }
 
     pub fn add_source_rows(&mut self, rows: SelectedRows) -> Result<()> {
-        self.deletions.extend(rows.divide_among_files(self.sources.iter().map(|indexed| &indexed.file))?);
+        let sources = self.sources.iter().map(|indexed| &indexed.file);
+        self.deletions.extend(rows.divide_among_files(sources, &PositionGaps::default())?);
         Ok(())
     }
 
     /// Stores what the table needs without the rows, and returns its record.
     pub async fn store_table(self) -> Result<Arc<TableRecord>> {
-        let Self { files, mut state, order, sources, deletions, statistics, .. } = self;
-        let mut sources: HashMap<_, _> = sources.into_iter().map(|source| (source.file.key.clone(), source)).collect();
-        for indexed in &mut state.base_files {
-            if let Some(source) = sources.remove(&indexed.file.key) {
-                *indexed = source;
-            }
-        }
+        let Self { files, mut state, order, deletions, statistics, .. } = self;
         state.delete_rows(&deletions, &statistics, &order)?;
+        let scan_list = state.compute_scan_list();
+        let remaining_files = scan_list.iter().map(|indexed| &indexed.file);
         if deletions.values().any(|deletion| deletion.bitmap.is_some()) {
-            let bitmaps = state.compute_scan_list().into_iter().filter_map(|indexed| indexed.file.deleted_rows);
-            check_bitmap_size(bitmaps.map(|bitmap| bitmap.len()).sum())?;
+            check_bitmap_size(remaining_files.clone().flat_map(|file| &file.deleted_rows).map(Bytes::len).sum())?;
         }
         let mut record = files.store_next_record(&state).await?;
+        record.position_gaps = files.table.record.position_gaps.remove_files(files.iterate_files(), remaining_files);
         record.settings.has_deletions = true;
         Ok(Arc::new(record))
     }

@@ -99,6 +99,12 @@ impl TableFiles<'_> {
 
     /// Returns the table with `scan_list` instead of these files. Nothing is stored.
     pub(crate) async fn build_record(&self, scan_list: Vec<IndexedFile>) -> Result<TableRecord> {
+        let mut record = self.describe_scan_list(scan_list).await?;
+        record.keep_substituted_types(self.table.record.layouts.iter());
+        Ok(record)
+    }
+
+    async fn describe_scan_list(&self, scan_list: Vec<IndexedFile>) -> Result<TableRecord> {
         let record = self.table.record;
         record.check_is_writable()?;
         let mut builder = TableBuilder::with_columns(record.url.clone(), scan_list, &record.columns)?;
@@ -121,6 +127,6 @@ impl TableFiles<'_> {
     /// Returns a table of the files with `keys`, which is only for queries.
     pub async fn select_files(&self, keys: &HashSet<&str>) -> Result<TableRecord> {
         let files = self.iterate_files().filter(|file| keys.contains(file.key.as_str()));
-        self.build_record(files.map(|file| self.reuse_file(file)).collect()).await
+        self.describe_scan_list(files.map(|file| self.reuse_file(file)).collect()).await
     }
 }

@@ -201,6 +201,7 @@ impl TableRefresh {
             settings.has_plain_files = source.snapshot.has_plain_files;
         }
         (record.settings, record.upgrade) = (settings, upgrade);
+        record.keep_substituted_types(next.iterate_retired_layouts());
         catalog.store_manifests(&mut record).await?;
         let changes = compare_states(url, previous, &state, &next, snapshot.as_ref());
         let (record, ignored_keys) = (Arc::new(record), ignored_keys.clone());

@@ -226,7 +226,7 @@ fn iterate_originals(files: &[IndexedFile]) -> impl Iterator<Item = &DataFile> {
     files.iter().map(|indexed| &indexed.file).filter(|file| !file.is_written())
 }
 
-fn promote_part(Part { files, sources, order, columns }: Part) -> PromotedPart {
+fn promote_part(Part { files, sources, order, columns, .. }: Part) -> PromotedPart {
     let file_keys = files.into_iter().map(|indexed| indexed.file.key).collect();
     let position_key = iterate_originals(&sources).map(|file| file.key.clone()).min();
     PromotedPart { file_keys, position_key, sources, order, columns }
@@ -267,7 +267,7 @@ impl LegacyWrite {
             None => self.approximate_sources(files)?,
         };
         sources.iter_mut().filter(|_| self.has_format_2_copy()).for_each(|indexed| indexed.file.size = UNKNOWN_SIZE);
-        Ok(Some(Part { files: files.to_vec(), sources, order, columns: Vec::new() }))
+        Ok(Some(Part { files: files.to_vec(), sources, position_key: None, order, columns: Vec::new() }))
     }
 
     /// Describes as partitions the `name=value` directories of the originals whose values the copy may lack. Their

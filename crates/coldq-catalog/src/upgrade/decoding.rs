@@ -87,6 +87,7 @@ impl Catalog {
             sort_hint: table.sort_hint,
             byte_count: table.byte_count,
             deleted_row_count: 0,
+            position_gaps: Default::default(),
             manifests: table.manifests.into_iter().map(|(manifest, _)| decode_manifest(manifest)).collect(),
             manifest_statistics: table.manifest_statistics,
             snapshot: table.snapshot.map(

@@ -1,5 +1,7 @@
 //! The stored form of a table's record. [`super::version_format`] says how to add a field.
 
+use std::collections::BTreeMap;
+
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -8,8 +10,8 @@ use prost::Message;
 
 use crate::manifests::manifest::ManifestStorage;
 use crate::{
-    CatalogError, ManifestRecord, Result, SnapshotRecord, StoredPartitions, TableColumn, TableFormat, TableRecord,
-    TableSettings,
+    CatalogError, ManifestRecord, PositionGaps, Result, SnapshotRecord, StoredPartitions, TableColumn, TableFormat,
+    TableRecord, TableSettings,
 };
 
 /// The stored value of a format is its index.
@@ -37,6 +39,8 @@ pub(super) struct TableMessage {
     settings: Option<TableSettings>,
     #[prost(uint64, tag = 10)]
     deleted_row_count: u64,
+    #[prost(btree_map = "uint64, uint64", tag = 14)]
+    position_gaps: BTreeMap<u64, u64>,
     /// JSON.
     #[prost(bytes = "bytes", optional, tag = 15)]
     upgrade: Option<Bytes>,
@@ -128,6 +132,7 @@ impl TableMessage {
             sort_hint,
             byte_count,
             deleted_row_count,
+            position_gaps,
             manifests,
             manifest_statistics,
             snapshot,
@@ -141,6 +146,7 @@ impl TableMessage {
             sort_hint: sort_hint.into_iter().map(|index| index as u64).collect(),
             byte_count,
             deleted_row_count,
+            position_gaps: position_gaps.0.into_iter().collect(),
             manifests: manifests.into_iter().map(ManifestMessage::from_record).collect(),
             manifest_statistics,
             snapshot: snapshot.map(SnapshotMessage::from_record),
@@ -158,6 +164,7 @@ impl TableMessage {
             sort_hint: self.sort_hint.into_iter().map(|index| index as usize).collect(),
             byte_count: self.byte_count,
             deleted_row_count: self.deleted_row_count,
+            position_gaps: PositionGaps(self.position_gaps.into_iter().collect()),
             manifests: self.manifests.into_iter().map(ManifestMessage::into_record).collect::<Result<_>>()?,
             manifest_statistics: self.manifest_statistics,
             snapshot: self.snapshot.map(SnapshotMessage::into_record).transpose()?,

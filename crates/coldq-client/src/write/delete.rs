@@ -89,7 +89,7 @@ impl StatementContext<'_> {
         Ok((rows, result))
     }
 
-    /// A part that loses only some rows is dropped. So a second query finds the same rows in its sources, while all other
+    /// A part's sources must lose the same rows. If it loses only some, a second query finds them there, while all other
     /// references to the table still read the part.
     async fn run_queries(
         &self,
@@ -108,7 +108,10 @@ impl StatementContext<'_> {
         let mut deletion = deadline.run_step(catalog.plan_deletion(table, rows)).await?;
         if let Some(sources) = deadline.run_step(deletion.open_sources()).await? {
             let sources = ParquetTable::new(Arc::clone(&connection.cloud.store), name, sources);
-            let sources = sources.with_substitutions(table.list_substitutions());
+            // A part may have UUIDs where its sources have text.
+            let mut substitutions = table.list_substitutions();
+            substitutions.iter_mut().for_each(|column| column.has_text_files = true);
+            let sources = sources.with_substitutions(substitutions);
             input.options.sql.delete_target = Some(DeleteTarget::Sources(Arc::new(sources)));
             input.options.earlier_cost = result.report.get_cost();
             let (rows, mut next_result) = self.select_rows(connection.plan_again(input).await?, query_ids).await?;

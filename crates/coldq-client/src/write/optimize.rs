@@ -81,7 +81,8 @@ fn list_unsorted_units(files: &TableFiles<'_>, state: &TableState, order: &Table
     let mut units = divide_into_units(files, state.get_parts())?;
     let find_part = |file: &DataFile| part_indices.get(&*file.key).copied().filter(|_| file.deleted_rows.is_none());
     units.retain(|Unit { files, .. }| {
-        !files.is_empty() && !matches!(files.iter().map(find_part).all_equal_value(), Ok(Some(_)))
+        files.iter().any(DataFile::has_remaining_rows)
+            && !matches!(files.iter().map(find_part).all_equal_value(), Ok(Some(_)))
     });
     Ok(units)
 }

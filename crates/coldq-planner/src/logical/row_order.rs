@@ -64,12 +64,15 @@ fn select_rows(plan: &LogicalPlan, keys: &[usize], skip: usize, fetch: Option<us
                 *input = select_rows(input, keys, 0, fetch).map_or_else(|| Arc::clone(input), Arc::new);
             }
         }
-        LogicalPlan::TableScan(scan) if skip == 0 || has_consecutive_positions(scan) => {
+        LogicalPlan::TableScan(scan) => {
             let position = Column::from(scan.projected_schema.qualified_field(*keys.first()?));
             if position.name != VirtualColumn::Position.get_field_name() {
                 return None;
             }
-            scan.filters.extend((skip > 0).then(|| Expr::Column(position).gt_eq(lit(skip as i64))));
+            if skip > 0 {
+                let first_position = find_row_position(scan, skip)?;
+                scan.filters.push(Expr::Column(position).gt_eq(lit(first_position)));
+            }
             scan.fetch = fetch;
         }
         _ => return None,
@@ -77,10 +80,12 @@ fn select_rows(plan: &LogicalPlan, keys: &[usize], skip: usize, fetch: Option<us
     Some(plan)
 }
 
-fn has_consecutive_positions(scan: &TableScan) -> bool {
-    let provider = source_as_provider(&scan.source).ok();
-    let table = provider.as_ref().and_then(|provider| provider.downcast_ref::<ParquetTable>());
-    scan.filters.is_empty() && table.is_some_and(|table| !table.get_record().has_deleted_rows())
+/// Returns the position of the row that `scan` emits at `row_index`, unless a filter or a bitmap decides it.
+fn find_row_position(scan: &TableScan, row_index: usize) -> Option<i64> {
+    let provider = source_as_provider(&scan.source).ok()?;
+    let record = provider.downcast_ref::<ParquetTable>()?.get_record();
+    let position = record.position_gaps.compute_position(row_index as u64).try_into().unwrap_or(i64::MAX);
+    (scan.filters.is_empty() && !record.has_deleted_rows()).then_some(position)
 }
 
 /// Stops unnesting the element indices that nothing reads, which DataFusion's column pruning keeps.

@@ -33,8 +33,8 @@ impl Binder<'_> {
         let rows = self.select_positions(select, target);
         if let DeleteTarget::Sources(_) = target {
             // The same text was bound for the table, whose only further columns are the virtual ones.
-            let shared_plans = self.materialized_tables.iter().map(|(.., plan)| plan);
-            if !rows.as_ref().is_ok_and(|(plan, _)| !shared_plans.chain([plan]).any(calls_random)) {
+            let plan = rows.as_ref().ok().map(|(plan, _)| self.attach_shared_bodies(plan.clone())).transpose()?;
+            if plan.as_ref().is_none_or(calls_random) {
                 return plan_err!(
                     "DELETE cannot find some rows of a part of `table optimize` in its sources by rowid, filename, \
                      file_row_number or random values; select them by their columns, or run `coldq table promote` first"
@@ -58,8 +58,9 @@ impl Binder<'_> {
             DeleteTarget::Sources(provider) => {
                 let name = TableName::from_path(name);
                 let attached_name = self.options.shared.attached.resolve_name(&name);
-                let mut sources =
-                    self.scan_table(attached_name.map_or(&name.shared_name, |(_, own_name)| own_name), provider)?;
+                let key = attached_name.map_or(name.shared_name.as_str(), |(key, _)| key);
+                let mut sources = self.scan_table(key, provider)?;
+                self.qualify_columns(&mut sources, key);
                 sources.columns.iter_mut().for_each(|column| column.virtual_columns.clear());
                 sources
             }

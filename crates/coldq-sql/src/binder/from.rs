@@ -240,9 +240,9 @@ impl Binder<'_> {
             if let Some(original) = original_fields.next().filter(|original| has_interval(original.data_type())) {
                 value = self.resolver.cast(&value, &normalize_type(original.data_type()))?;
             }
-            let value = self.define_column(&value, field.name(), &mut definitions);
-            columns
-                .push(ScopeColumn { table_name: Some(table_name.to_owned()), ..ScopeColumn::new(field.name(), value) });
+            let name = VirtualColumn::unescape_stored_name(field.name());
+            let value = self.define_column(&value, name, &mut definitions);
+            columns.push(ScopeColumn { table_name: Some(table_name.to_owned()), ..ScopeColumn::new(name, value) });
         }
         if let Some(first) = columns.first_mut() {
             first.virtual_columns = virtual_columns;

@@ -233,12 +233,8 @@ impl<'a> Binder<'a> {
             let value = self.resolver.prepare_result(&column.value)?;
             outputs.push(value.expr.alias(self.create_column(&column.name).name));
         }
-        let mut plan = plan::project(relation.plan, outputs)?;
-        for (id, name, body) in self.materialized_tables.into_iter().rev() {
-            plan = sharing::attach_shared_body(plan, id, name, body)?;
-        }
         Ok(BoundQuery {
-            plan,
+            plan: self.attach_shared_bodies(plan::project(relation.plan, outputs)?)?,
             is_for_pivot_values,
             column_names: relation.columns.into_iter().map(|column| column.name).collect(),
         })

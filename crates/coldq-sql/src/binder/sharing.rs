@@ -178,6 +178,12 @@ impl Binder<'_> {
         tables.try_fold(term, |term, (id, name, body)| attach_shared_body(term, id, name, body))
     }
 
+    /// Returns `plan` inside a `MaterializedCte` node for each of `materialized_tables` that it reads, directly or not.
+    pub(super) fn attach_shared_bodies(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let mut tables = self.materialized_tables.iter().rev().cloned();
+        tables.try_fold(plan, |plan, (id, name, body)| attach_shared_body(plan, id, name, body))
+    }
+
     /// Returns the body of the table `id`, unless it has outer references.
     pub(super) fn find_shared_body(&self, id: MaterializedCteId) -> Option<&LogicalPlan> {
         self.materialized_tables.iter().find(|(other_id, ..)| *other_id == id).map(|(.., body)| body)

@@ -115,13 +115,18 @@ impl Binder<'_> {
             }
             (None, None, _) => {
                 let mut relation = self.bind_stored_table(path, key, name.is_qualified)?;
-                let (catalog_name, own_name) = attached.split_key(key).unzip();
-                for column in &mut relation.columns {
-                    column.catalog_name = Some(catalog_name.unwrap_or("memory").to_owned());
-                    column.table_name = own_name.map(str::to_owned).or(column.table_name.take());
-                }
+                self.qualify_columns(&mut relation, key);
                 Ok(relation)
             }
+        }
+    }
+
+    /// Lets `catalog.table.column` reach the columns of the stored table or view `key`.
+    pub(super) fn qualify_columns(&self, relation: &mut Relation, key: &str) {
+        let (catalog_name, own_name) = self.options.shared.attached.split_key(key).unzip();
+        for column in &mut relation.columns {
+            column.catalog_name = Some(catalog_name.unwrap_or("memory").to_owned());
+            column.table_name = own_name.map(str::to_owned).or(column.table_name.take());
         }
     }
 

@@ -60,6 +60,7 @@ impl<'a> CommandParser<'a> {
             return plan_err!("RETURNING is not supported; select the rows before the DELETE");
         }
         self.expect_end()?;
-        Ok(Delete { table_name, query: format!("{with_clause}SELECT * FROM {tables} WHERE ({condition}\n)") })
+        // The parentheses exclude further clauses. Alone, they would make a subquery of a condition such as `SELECT 1`.
+        Ok(Delete { table_name, query: format!("{with_clause}SELECT * FROM {tables} WHERE (true AND {condition}\n)") })
     }
 }

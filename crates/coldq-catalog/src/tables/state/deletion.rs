@@ -1,10 +1,11 @@
-//! Deletes rows: retires base files or adds to their bitmaps, and drops the parts that had those rows.
+//! Deletes rows: retires base files or adds to their bitmaps, and removes the same rows from the parts.
 //!
 //! Invariant: exactly the selected rows leave the table, its columns stay, and each listed file that lost a row is
-//! remembered. A file of a part never has a bitmap, and a file with a bitmap has a remaining row.
+//! remembered. The scan list only loses files, so the others keep their order.
 
 use std::collections::HashSet;
 
+use bytes::Bytes;
 use itertools::Itertools;
 
 use super::remembered_files::{RememberedFile, list_directory_values};
@@ -16,14 +17,48 @@ fn count_deleted_rows(files: &[IndexedFile], deletions: &FileDeletions) -> u64 {
     iterate_keys(files).filter_map(|key| deletions.get(key)).map(|deletion| deletion.row_count).sum()
 }
 
+fn loses_all_rows(file: &DataFile, deletions: &FileDeletions) -> bool {
+    deletions.get(&file.key).is_some_and(|deletion| deletion.bitmap.is_none())
+}
+
+fn update_bitmaps(files: &mut [IndexedFile], deletions: &FileDeletions) {
+    for IndexedFile { file, .. } in files {
+        if let Some(deletion) = deletions.get(&file.key) {
+            file.deleted_rows = Some(deletion.bitmap.clone().unwrap_or_else(|| file.encode_all_rows()));
+        }
+    }
+}
+
 impl Part {
-    fn count_rows(&self) -> u64 {
-        self.files.iter().map(|indexed| indexed.file.row_count).sum()
+    fn is_emptied_by(&self, deletions: &FileDeletions) -> bool {
+        count_deleted_rows(&self.files, deletions) > 0
+            && self.files.iter().all(|IndexedFile { file, .. }| file.row_count == 0 || loses_all_rows(file, deletions))
     }
 
     /// Returns true if `deletions` has some of the part's rows, but not all.
     fn is_divided_by(&self, deletions: &FileDeletions) -> bool {
-        (1..self.count_rows()).contains(&count_deleted_rows(&self.files, deletions))
+        count_deleted_rows(&self.files, deletions) > 0 && !self.is_emptied_by(deletions)
+    }
+
+    /// Keeps the part's position in the scan list, which its first source gives it: a listed one leaves its key. A written
+    /// one has no key to sort by, so it stays a source even without rows.
+    fn delete_some_rows(&mut self, deletions: &FileDeletions, position_keys: &PositionKeys<'_>) -> Result<()> {
+        let [part_row_count, source_row_count] =
+            [&self.files, &self.sources].map(|files| count_deleted_rows(files, deletions));
+        if part_row_count != source_row_count {
+            return Err(CatalogError::SelectionsDiffer { part_row_count, source_row_count });
+        }
+        let is_retired = |file: &DataFile| !file.is_written() && loses_all_rows(file, deletions);
+        let sources = self.sources.iter().map(|indexed| &indexed.file);
+        let first_source = sources.min_by_key(|&file| (position_keys.get_position(file), !file.is_written()));
+        if let Some(file) = first_source.filter(|file| is_retired(file)) {
+            self.position_key.get_or_insert_with(|| file.key.clone());
+        }
+        self.sources.retain(|indexed| !is_retired(&indexed.file));
+        self.files.retain(|indexed| !loses_all_rows(&indexed.file, deletions));
+        update_bitmaps(&mut self.sources, deletions);
+        update_bitmaps(&mut self.files, deletions);
+        Ok(())
     }
 }
 
@@ -43,24 +78,24 @@ impl TableState {
     ) -> Result<()> {
         let retired_files = deletions.iter().filter(|(_, deletion)| deletion.bitmap.is_none());
         let mut retired_keys: HashSet<String> = retired_files.map(|(key, _)| key.clone()).collect();
-        for part in self.parts.extract_if(.., |part| count_deleted_rows(&part.files, deletions) > 0) {
-            let [part_row_count, source_row_count] =
-                [&part.files, &part.sources].map(|files| count_deleted_rows(files, deletions));
-            if !part.is_divided_by(deletions) {
-                self.remembered_files.extend(part.remember_sources(statistics)?);
-                retired_keys.extend(iterate_keys(&part.sources).map(str::to_owned));
-            } else if part_row_count != source_row_count {
-                return Err(CatalogError::SelectionsDiffer { part_row_count, source_row_count });
-            }
+        for part in self.parts.extract_if(.., |part| part.is_emptied_by(deletions)) {
+            self.remembered_files.extend(part.remember_sources(statistics)?);
+            retired_keys.extend(iterate_keys(&part.sources).map(str::to_owned));
+        }
+        let position_keys = PositionKeys::new(&self.promoted_parts);
+        for part in self.parts.iter_mut().filter(|part| part.is_divided_by(deletions)) {
+            part.delete_some_rows(deletions, &position_keys)?;
+            iterate_keys(&part.sources).for_each(|key| _ = retired_keys.remove(key));
         }
         self.remember_changed_files(deletions, statistics, order)?;
         self.retire_files(&retired_keys);
-        for IndexedFile { file, .. } in &mut self.base_files {
-            if let Some(deletion) = deletions.get(&file.key) {
-                file.deleted_rows.clone_from(&deletion.bitmap);
-            }
-        }
+        update_bitmaps(&mut self.base_files, deletions);
         Ok(())
+    }
+
+    /// Returns the layouts of the files that a `DELETE` or a promotion has retired.
+    pub(crate) fn iterate_retired_layouts(&self) -> impl Iterator<Item = &Bytes> {
+        self.promoted_parts.iter().flat_map(|part| &part.sources).map(|indexed| &indexed.layout)
     }
 
     /// The files of one partition directory share their ranges, which take several hundred bytes.

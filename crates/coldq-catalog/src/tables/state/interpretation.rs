@@ -52,7 +52,8 @@ fn is_exact_widening(old_type: &DataType, new_type: &DataType) -> bool {
 
 impl TableState {
     pub(crate) fn interpret_columns(&self) -> Result<Vec<ColumnInterpretation>> {
-        let layouts = self.base_files.iter().map(|indexed| &indexed.layout).dedup().unique();
+        let layouts = self.base_files.iter().map(|indexed| &indexed.layout).chain(self.iterate_retired_layouts());
+        let layouts = layouts.dedup().unique();
         let layouts = decode_layouts(&layouts.cloned().collect_vec())?;
         let interpret_column = |column: &TableColumn| {
             let leaves = list_leaf_types(&column.data_type).into_iter().zip(list_stored_leaves(column, &layouts));

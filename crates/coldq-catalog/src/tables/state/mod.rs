@@ -3,8 +3,8 @@
 //! Invariants:
 //!
 //! 1. A table's rows are those of its base files, less their deletion bitmaps.
-//! 2. A part has exactly the rows of its sources under the table's columns. Each source is a base file, and is in no
-//!    other part. So adding or dropping a part changes no row, only their order.
+//! 2. A part has exactly the rows of its sources under the table's columns, both less their bitmaps. Each source is a
+//!    base file, and is in no other part. So adding or dropping a part changes no row, only their order.
 //! 3. The scan list is the base files, with each part in place of its first source and without its other sources. The
 //!    table's manifests hold that list, so a query reads nothing else of the state.
 //! 4. A file returns to the scan list only if it is readable, and a retired file to the base files only if the user names it.
@@ -59,8 +59,10 @@ pub struct TableState {
 pub struct Part {
     /// In row order, and at least one.
     pub files: Vec<IndexedFile>,
-    /// The base files as they were when the part was written, with their deletion bitmaps.
+    /// The base files as they were when the part was written or last lost a row, with their deletion bitmaps.
     pub(crate) sources: Vec<IndexedFile>,
+    /// The key of the first source, if a `DELETE` has retired it. The part still stands where that file would.
+    pub(crate) position_key: Option<String>,
     pub(crate) order: TableOrder,
     pub(crate) columns: Vec<ColumnInterpretation>,
 }
@@ -144,8 +146,19 @@ impl TableState {
     /// Returns the files that a query reads, in the table's row order.
     pub(crate) fn compute_scan_list(&self) -> Vec<IndexedFile> {
         let (part_indices, mut scanned_indices) = (self.index_parts_by_source(), HashSet::new());
-        let mut scan_list = Vec::new();
-        for indexed in &self.base_files {
+        let (mut scan_list, position_keys) = (Vec::new(), PositionKeys::new(&self.promoted_parts));
+        let keyed_parts =
+            self.parts.iter().zip(0..).filter_map(|(part, index)| Some((part.position_key.as_deref()?, index)));
+        let mut keyed_parts = keyed_parts.sorted().peekable();
+        for indexed @ IndexedFile { file, .. } in &self.base_files {
+            let precedes_file = |&(key, _): &(&str, usize)| {
+                ((false, Some(key)), false) < (position_keys.get_position(file), !file.is_written())
+            };
+            for (_, index) in keyed_parts.peeking_take_while(precedes_file) {
+                if scanned_indices.insert(index) {
+                    scan_list.extend_from_slice(&self.parts[index].files);
+                }
+            }
             match part_indices.get(indexed.file.key.as_str()) {
                 None => scan_list.push(indexed.clone()),
                 Some(&index) if scanned_indices.insert(index) => scan_list.extend_from_slice(&self.parts[index].files),
@@ -200,6 +213,7 @@ impl TableState {
                 .flatten()
                 .cloned()
                 .collect(),
+            position_key: None,
             order: order.clone(),
             columns: columns.clone(),
         };

@@ -119,7 +119,8 @@ impl TableState {
     /// `statistics` describes the scan list, with the columns of [`Self::list_promotion_columns`].
     pub(crate) fn promote_parts(&mut self, part_indices: &[usize], statistics: &FileStatistics) -> Result<()> {
         let parts = part_indices.iter().map(|&index| self.parts[index].clone()).collect();
-        let selected = Self { base_files: self.base_files.clone(), parts, ..Self::default() };
+        let (base_files, promoted_parts) = (self.base_files.clone(), self.promoted_parts.clone());
+        let selected = Self { base_files, parts, promoted_parts, ..Self::default() };
         let position_keys = PositionKeys::new(&self.promoted_parts);
         let mut promoted_parts =
             selected.parts.iter().map(|part| part.describe_promotion(&position_keys)).collect_vec();
@@ -156,7 +157,7 @@ impl Part {
         let sources = self.sources.iter().filter(|indexed| !position_keys.is_promoted(&indexed.file));
         PromotedPart {
             file_keys: iterate_keys(&self.files).map(str::to_owned).collect(),
-            position_key: first_position.and_then(|(_, key)| key).map(str::to_owned),
+            position_key: self.position_key.as_deref().or(first_position.and_then(|(_, key)| key)).map(str::to_owned),
             sources: sources.cloned().update(|indexed| indexed.file.deleted_rows = None).collect(),
             order: self.order.clone(),
             columns: self.columns.clone(),

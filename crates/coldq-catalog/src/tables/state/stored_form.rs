@@ -45,7 +45,7 @@ struct PartMessage {
     order: TableOrder,
     #[prost(message, repeated, tag = "5")]
     columns: Vec<InterpretationMessage>,
-    /// See [`PromotedPart::position_key`].
+    /// See [`PromotedPart::position_key`] and [`Part::position_key`].
     #[prost(string, optional, tag = "6")]
     position_key: Option<String>,
 }
@@ -193,11 +193,11 @@ impl StateMessage {
     pub fn into_state(self, columns: Vec<TableColumn>, mut scan_list: Vec<IndexedFile>) -> Result<TableState> {
         let scanned_files = index_by_key(&scan_list);
         let decode_part = |message: &PartMessage| -> Result<_> {
-            let PromotedPart { file_keys, sources, order, columns, .. } = message.decode_part()?;
+            let PromotedPart { file_keys, position_key, sources, order, columns } = message.decode_part()?;
             let find_file = |key: &String| {
                 scanned_files.get(key.as_str()).copied().cloned().ok_or_else(|| create_error(key, "is in no manifest"))
             };
-            Ok(Part { files: file_keys.iter().map(find_file).try_collect()?, sources, order, columns })
+            Ok(Part { files: file_keys.iter().map(find_file).try_collect()?, sources, position_key, order, columns })
         };
         let parts: Vec<Part> = self.parts.iter().map(decode_part).try_collect()?;
         let promoted_parts: Vec<_> = self.promoted_parts.iter().map(PartMessage::decode_part).try_collect()?;
@@ -255,9 +255,10 @@ impl TableState {
             let part = PartMessage { file_keys: file_keys.clone(), position_key: position_key.clone(), ..part };
             entries.push(StateMessage { promoted_parts: vec![part], ..StateMessage::default() });
         }
-        for Part { files, sources, order, columns } in &self.parts {
+        for Part { files, sources, position_key, order, columns } in &self.parts {
             let part = PartMessage::new(sources, order, columns, &tie_indices)?;
-            let part = PartMessage { file_keys: iterate_keys(files).map(str::to_owned).collect(), ..part };
+            let file_keys = iterate_keys(files).map(str::to_owned).collect();
+            let part = PartMessage { file_keys, position_key: position_key.clone(), ..part };
             entries.push(StateMessage { parts: vec![part], ..StateMessage::default() });
         }
         // The concatenation of encoded messages is the message with all their entries.

@@ -20,8 +20,8 @@ use crate::columns::schema_merge::merge_columns;
 use crate::footers::index_stage::{FileDescription, PinnedObject, index_object};
 use crate::manifests::hints::HintCollector;
 use crate::{
-    CatalogError, Containers, DataFile, FileLayout, ManifestRecord, Result, SchemaOptions, Snapshot, SnapshotRecord,
-    TableColumn, TableRecord, TableSettings, describe_row_groups, locate_file, read_footer,
+    CatalogError, Containers, DataFile, FileLayout, ManifestRecord, PositionGaps, Result, SchemaOptions, Snapshot,
+    SnapshotRecord, TableColumn, TableRecord, TableSettings, describe_row_groups, locate_file, read_footer,
 };
 
 /// The statistics of one file take at least a kilobyte for each column, until they are concatenated.
@@ -88,6 +88,7 @@ pub(crate) struct TableBuilder {
     layouts: Vec<FileLayout>,
     columns: Vec<TableColumn>,
     snapshot: Option<SnapshotRecord>,
+    position_gaps: PositionGaps,
     /// The finished manifests, by the index of their first file.
     manifests: BTreeMap<usize, BuiltManifest>,
 }
@@ -131,7 +132,8 @@ impl TableBuilder {
         let indexes = indexed_files.into_iter().map(|indexed| indexed.index).collect();
         let layouts = decode_layouts(&encoded_layouts)?;
         let columns = columns.iter().map(remove_hint).collect();
-        Ok(Self { url, files, indexes, encoded_layouts, layouts, columns, snapshot: None, manifests: BTreeMap::new() })
+        let (position_gaps, manifests) = Default::default();
+        Ok(Self { url, files, indexes, encoded_layouts, layouts, columns, snapshot: None, position_gaps, manifests })
     }
 
     /// See [`add_time_offsets`].
@@ -154,12 +156,13 @@ impl TableBuilder {
         (file_ranges, hint_ranges)
     }
 
-    /// Takes over the unchanged manifests of `previous`, and the indexes in its others that are still needed.
+    /// Takes over the unchanged manifests of `previous`, the indexes in its others that are still needed, and the
+    /// positions of the files before the first change.
     pub async fn reuse_manifests(&mut self, store: &dyn ObjectStore, previous: &PreviousTable<'_>) -> Result<()> {
-        // Only layouts tell a `UUID` from text, so a table whose rows were all deleted keeps them.
-        if self.files.is_empty() && self.snapshot.is_none() {
-            self.encoded_layouts.clone_from(&previous.record.layouts);
-        }
+        self.position_gaps = previous
+            .record
+            .position_gaps
+            .keep_unchanged_prefix(previous.file_lists.iter().flatten(), self.files.iter());
         let summaries = previous.record.describe_manifests(&(0..previous.record.columns.len()).collect_vec())?;
         for (first_index, index) in self.find_unchanged_manifests(previous) {
             let manifest = previous.record.manifests[index].clone();
@@ -190,7 +193,7 @@ impl TableBuilder {
             self.manifests.insert(file_range.start, self.build_manifest(file_range, Some(&mut hints))?);
         }
         let (manifests, summaries): (Vec<_>, Vec<_>) = self.manifests.into_values().unzip();
-        let Self { url, files, encoded_layouts, mut columns, snapshot, .. } = self;
+        let Self { url, files, encoded_layouts, mut columns, snapshot, position_gaps, .. } = self;
         let sort_hint = hints.infer_sort_columns(&columns);
         for (index, column) in columns.iter_mut().enumerate() {
             column.distinct_count_hint = hints.estimate_distinct_count(index, sort_hint.first() == Some(&index));
@@ -206,6 +209,7 @@ impl TableBuilder {
             sort_hint,
             byte_count,
             deleted_row_count,
+            position_gaps,
             manifests,
             manifest_statistics,
             snapshot,

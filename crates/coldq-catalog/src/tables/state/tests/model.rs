@@ -318,6 +318,10 @@ impl Model {
         for part in part_indices.iter().map(|&index| &state.parts[index]) {
             list_versions(&part.sources).into_iter().for_each(|source| self.retire_file(source));
             self.written_files.extend(list_versions(&part.files));
+            for indexed in part.files.iter().filter(|indexed| indexed.file.deleted_rows.is_some()) {
+                let numbers = indexed.file.decode_deleted_rows().unwrap().into_iter().map(|number| number as usize);
+                self.deleted_rows.insert(get_version(indexed), numbers.collect());
+            }
         }
         state.promote_parts(&part_indices, &statistics)?;
         assert_eq!(list_versions(&state.compute_scan_list()), list_versions(&self.state.compute_scan_list()));

@@ -9,7 +9,7 @@ impl Model {
         let selected = self.scan_files(files).into_iter().filter(|(row, _)| is_selected(row));
         let mut rows = SelectedRows::default();
         rows.bitmaps.push(selected.map(|(_, position)| position).collect());
-        rows.divide_among_files(files.iter().map(|indexed| &indexed.file)).unwrap()
+        rows.divide_among_files(files.iter().map(|indexed| &indexed.file), &Default::default()).unwrap()
     }
 
     /// Returns the number of deleted rows.
@@ -43,12 +43,15 @@ impl Model {
         state.delete_rows(&deletions, &statistics, &TableOrder::default()).unwrap();
         self.check_same_columns(&state);
         let has_same_parts = state.parts.len() == self.state.parts.len();
+        let rows = self.scan_files(&scan_list).into_iter().map(|(row, _)| row);
+        let expected_ids: Vec<u64> = rows.filter(|row| !is_selected(row)).map(|row| row.id).collect();
         self.commit_state(state, &[]);
+        assert_eq!(self.read_ids(), expected_ids);
         match () {
             _ if row_count == 0 => "of nothing",
+            _ if !sources.is_empty() => "within parts",
             _ if has_same_parts => "of base files",
-            _ if sources.is_empty() => "of whole parts",
-            _ => "within parts",
+            _ => "of whole parts",
         }
     }
 }
