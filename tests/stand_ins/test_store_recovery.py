@@ -7,7 +7,9 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
+from email.utils import parsedate_to_datetime
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -282,6 +284,30 @@ def test_wrong_clock_of_one_index_node_aborts_no_upload_and_stops_no_garbage_col
     # The restart drops the pending deletion, so only a sweep can free the block.
     store.restart_nodes(store.nodes[:1], timeout_option)
     wait_until(lambda: not any(map(list_block_paths, store.nodes)), "the block is freed")
+
+
+def test_date_header_follows_a_clock_that_is_set_back(store, tmp_path):
+    offset_path, variables = tmp_path / "offset", create_faketime_variables("")
+    offset_path.write_text("+0\n")
+    del variables["FAKETIME"]
+    variables |= {
+        "FAKETIME_TIMESTAMP_FILE": str(offset_path),
+        "FAKETIME_CACHE_DURATION": "1",
+    }
+    store.restart_nodes(store.nodes[:1], variables=variables)
+
+    def is_date_ahead():
+        with closing(HTTPConnection(get_node_address(store.nodes[0]), timeout=60)) as connection:
+            connection.request("OPTIONS", "/")
+            return parsedate_to_datetime(connection.getresponse().headers["Date"]).timestamp() > time.time() + 3600
+
+    for offset, is_ahead in [("+2h", True), ("+0", False)]:
+        (tmp_path / "next").write_text(f"{offset}\n")
+        (tmp_path / "next").replace(offset_path)
+        # Each thread of the node has its own cache.
+        wait_until(
+            lambda is_ahead=is_ahead: {is_date_ahead() for _ in range(100)} == {is_ahead}, f"all dates have {offset=}"
+        )
 
 
 def open_stalled_upload(bucket, key, size):

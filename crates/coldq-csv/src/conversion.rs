@@ -285,6 +285,8 @@ mod tests {
             let columns = Some(vec![("v".to_owned(), parse_type(type_name)?)]);
             let options = CsvOptions { columns, has_header: Some(false), ..CsvOptions::default() };
             let (mut format, mut plain_count) = (infer_format(&options, &[])?, 0);
+            // Each text is a first line, but none is a header.
+            format.layout.number_field_indices.clear();
             for _ in 0..5000 {
                 let is_inferred = is_inferable && random.random();
                 format.columns[0].notation = if is_inferred { Notation::Standard } else { Notation::Declared };

@@ -127,6 +127,11 @@ pub fn get_directory(key: &str) -> &str {
     &key[..key.rfind('/').map_or(0, |position| position + 1)]
 }
 
+/// Yields the parent of `directory` first, and the root last.
+pub fn list_ancestor_directories(directory: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(Some(directory), |child| child.strip_suffix('/').map(get_directory)).skip(1)
+}
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum ByteRange {
     All,

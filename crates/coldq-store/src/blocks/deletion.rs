@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::sweep::Uploads;
 use super::{BlockNode, BlockRequest};
 use crate::error::StoreResult;
-use crate::index::protocol::Query;
 use crate::object::{Block, BlockId, LocatedBlock};
 use crate::topology::NodeIndex;
 
@@ -81,14 +81,9 @@ impl BlockNode {
         });
     }
 
-    /// Keeps the file if a repair has meanwhile made this node its holder.
+    /// Keeps the file if a repair has meanwhile made this node its holder, or a holder lacks its own.
     pub(super) async fn delete_unreferenced_file(&self, block: Block, file_id: BlockId) -> StoreResult<()> {
-        let _sweep = self.sweep_lock.write().await;
-        let located: LocatedBlock = self.index.run_query(block.id.group, None, Query::LocateBlock(block)).await?;
-        if self.find_own_shard(&located).is_ok_and(|shard| shard.id == file_id) {
-            return Ok(());
-        }
-        self.delete_local_blocks(vec![file_id]).await
+        self.sweep_files(block.id.group, &[file_id], Uploads::Ended).await
     }
 
     pub async fn send_deletions(self: Arc<Self>) {

@@ -37,6 +37,12 @@ impl Block {
         self.id.nonce[10] ^= 0x80;
         self
     }
+
+    /// Returns the files of [`Self::get_successor`], by position.
+    pub fn list_successor_files(self) -> Vec<Self> {
+        let successor = LocatedBlock { block: self.get_successor(), nodes: vec![0; count_files(self.size as usize)] };
+        (0..successor.nodes.len()).map(|position| successor.get_shard(position)).collect()
+    }
 }
 
 impl LocatedBlock {

@@ -14,6 +14,7 @@ mod read;
 pub mod recoding;
 pub mod repair;
 mod service;
+mod sweep;
 mod transfer_window;
 mod verification;
 mod write;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_profile::PeerCycle;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -46,7 +48,7 @@ use crate::health::PeerHealth;
 use crate::index::client::IndexClient;
 use crate::index::protocol::Query;
 use crate::node::NodeContext;
-use crate::object::Block;
+use crate::object::{Block, BlockId};
 use crate::rpc::Peer;
 use crate::topology::{NodeIndex, Role};
 
@@ -94,6 +96,8 @@ pub struct BlockNode {
     /// Held shared from copying a block here until the index records the copy, and exclusively by a sweep, which would
     /// otherwise delete that copy.
     sweep_lock: RwLock<()>,
+    /// The files about which a sweep is deciding.
+    swept_ids: Mutex<Vec<BlockId>>,
     damage_signal: Notify,
     counters: Arc<Counters>,
 }
@@ -118,6 +122,7 @@ impl BlockNode {
             deletions: DeletionQueue::default(),
             cache: RangeCache::default(),
             sweep_lock: RwLock::default(),
+            swept_ids: Mutex::default(),
             damage_signal: Notify::new(),
             counters,
         }))

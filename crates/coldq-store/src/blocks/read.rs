@@ -58,21 +58,25 @@ impl BlockNode {
         let successor_read = Box::pin(async {
             let query = Query::LocateBlock(located.block);
             let current: LocatedBlock = self.index.run_query(located.block.id.group, None, query).await.ok()?;
-            if current.block == located.block { None } else { self.read_pieces(&current, range).await.ok() }
+            if current.block == located.block { None } else { self.read_pieces(&current, range.clone()).await.ok() }
         });
         // A deleted block on a paused node gives no error before the timeout.
         let result = match timeout(self.read_policy.latency.get_late_threshold(), &mut direct_read).await {
             Ok(result) => Either::Left((result, successor_read)),
             Err(_) => select(direct_read, successor_read).await,
         };
-        match result {
+        let result = match result {
             Either::Left((Ok(bytes), _)) | Either::Right((Some(bytes), _)) => Ok(bytes),
             Either::Left((Err(error), successor_read)) => successor_read.await.ok_or(error),
             Either::Right((None, direct_read)) => direct_read.await,
+        };
+        match result {
+            Err(error) => Box::pin(self.read_unrecorded_successor(located.block, range.clone())).await.ok_or(error),
+            result => result,
         }
     }
 
-    async fn read_pieces(&self, located: &LocatedBlock, mut range: Range<u32>) -> StoreResult<Bytes> {
+    pub(super) async fn read_pieces(&self, located: &LocatedBlock, mut range: Range<u32>) -> StoreResult<Bytes> {
         let (shard_size, mut pieces) = (located.get_shard(0).size, Vec::new());
         while !range.is_empty() {
             let (position, start) = (range.start / shard_size, range.start % shard_size);

@@ -8,7 +8,7 @@
 //! - A sweep keeps the successor's files while the index has the narrow block. An index that is restored to a time before
 //!   the replacement therefore finds them again, by asking all nodes.
 
-use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +22,9 @@ use super::placement::rank_nodes;
 use super::{BlockNode, BlockRequest};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
+use crate::health::Route;
 use crate::index::protocol::{Command, NarrowBlock, Query};
-use crate::object::{Block, BlockId, LocatedBlock, Redundancy};
+use crate::object::{Block, LocatedBlock, Redundancy};
 use crate::topology::{GroupIndex, NodeIndex};
 
 /// Between two blocks, while the network is busy.
@@ -45,12 +46,6 @@ pub async fn recode_periodically(node: Arc<BlockNode>, repair_delay: Duration) {
     }
 }
 
-/// Returns the files of the successor of `block`, by position.
-fn list_successor_files(block: Block) -> Vec<Block> {
-    let successor = LocatedBlock { block: block.get_successor(), nodes: vec![0; count_files(block.size as usize)] };
-    (0..successor.nodes.len()).map(|position| successor.get_shard(position)).collect()
-}
-
 impl BlockNode {
     async fn fetch_narrow_blocks(&self, group: GroupIndex) -> StoreResult<Vec<NarrowBlock>> {
         let mut blocks: Vec<NarrowBlock> = Vec::new();
@@ -62,12 +57,6 @@ impl BlockNode {
             }
             blocks.extend(page);
         }
-    }
-
-    /// Returns the files that a sweep must keep even if the index assigns them to no node.
-    pub(super) async fn fetch_successor_file_ids(&self, group: GroupIndex) -> StoreResult<HashSet<BlockId>> {
-        let blocks = self.fetch_narrow_blocks(group).await?;
-        Ok(blocks.iter().flat_map(|narrow| list_successor_files(narrow.located.block)).map(|file| file.id).collect())
     }
 
     async fn recode_group(self: &Arc<Self>, group: GroupIndex, deletion_delay: Duration) -> StoreResult<()> {
@@ -90,7 +79,7 @@ impl BlockNode {
     /// Returns the blocks that the index has freed.
     async fn recode_block(&self, narrow: NarrowBlock, healthy_nodes: Vec<NodeIndex>) -> StoreResult<Vec<LocatedBlock>> {
         let block = narrow.located.block;
-        let narrow_data = self.read_range(&narrow.located, 0..block.size).await;
+        let narrow_data = self.read_pieces(&narrow.located, 0..block.size).await;
         let holders = if narrow_data.is_ok() {
             let get_holder = |position| narrow.successor_nodes.get(position).copied();
             let holders = (0..count_files(block.size as usize)).map(get_holder);
@@ -136,9 +125,19 @@ impl BlockNode {
         reply.map_err(|_| StoreError::Unavailable(message()))?.map(drop)
     }
 
+    /// Reads the successor of the narrow `block` from whichever nodes have its files, which a restored index has forgotten.
+    pub(super) async fn read_unrecorded_successor(&self, block: Block, range: Range<u32>) -> Option<Bytes> {
+        let all_nodes = 0..self.peers.len() as NodeIndex;
+        let reachable_nodes = all_nodes.clone().filter(|&node| self.health.get_route(node) != Route::Down);
+        let holders = self.find_successor_holders(block, &Vec::from_iter(reachable_nodes)).await;
+        let mut other_nodes = all_nodes.filter(|&node| !holders.contains(&Some(node)));
+        let nodes = holders.iter().map(|holder| holder.or_else(|| other_nodes.next())).collect::<Option<_>>()?;
+        self.read_pieces(&LocatedBlock { block: block.get_successor(), nodes }, range).await.ok()
+    }
+
     /// Returns a different one of `nodes` for each file of the successor of `block` that exists, by position.
     async fn find_successor_holders(&self, block: Block, nodes: &[NodeIndex]) -> Vec<Option<NodeIndex>> {
-        let ids = Vec::from_iter(list_successor_files(block).iter().map(|file| file.id));
+        let ids = Vec::from_iter(block.list_successor_files().iter().map(|file| file.id));
         let mut holders = vec![None; ids.len()];
         let request = &BlockRequest::FindFiles { ids };
         let find_positions = |&node: &NodeIndex| async move {

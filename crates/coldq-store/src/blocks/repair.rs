@@ -1,7 +1,7 @@
 //! Restores lost copies and deletes unreferenced ones.
 //!
-//! Each node reconciles its disk with its inventory in the index: at start, periodically, and after a read or a
-//! scrub found damage. That covers an empty disk, an old disk, corruption and garbage. When a node stays impaired, its
+//! Each node reconciles its disk with its inventory in the index: at start, periodically, after a restart of the
+//! index, and after a read or a scrub found damage. That covers an empty disk, an old disk, corruption and garbage. When a node stays impaired, its
 //! nearest healthy predecessor in the peer list has its files moved to other nodes.
 
 use std::collections::HashMap;
@@ -17,13 +17,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::disk::WriteMode;
 use super::placement::rank_nodes;
+use super::sweep::Uploads;
 use super::{BlockNode, BlockRequest, PIECE_SIZE};
 use crate::counters::Counters;
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
 use crate::health::Route;
-use crate::index::protocol::{BlockPage, Command, Query};
-use crate::object::{Block, BlockId, LocatedBlock};
+use crate::index::protocol::{Command, Query};
+use crate::object::{Block, LocatedBlock};
 use crate::scrub::{SCRUB_PASS_INTERVAL, ScrubRate};
 use crate::topology::{GroupIndex, NodeIndex};
 
@@ -46,7 +47,7 @@ const MOVE_DELAY: Duration = Duration::from_secs(1);
 pub async fn reconcile_periodically(node: Arc<BlockNode>, interval: Duration) {
     let mut retry_interval = MIN_RECONCILE_INTERVAL;
     loop {
-        let mut is_complete = true;
+        let (mut is_complete, generation) = (true, node.index.get_connection_generation());
         for group in 0..node.index.topology.get_group_count() {
             if let Err(error) = node.reconcile_group(group).await {
                 tracing::info!("the blocks of index group {group} are not reconciled yet: {error}");
@@ -57,7 +58,11 @@ pub async fn reconcile_periodically(node: Arc<BlockNode>, interval: Duration) {
         sleep(retry_interval).await;
         if is_complete {
             // The random factor keeps the nodes from querying the index at the same time.
-            let _ = timeout(interval.mul_f64(rand::random_range(0.25..0.75)), node.damage_signal.notified()).await;
+            tokio::select! {
+                () = sleep(interval.mul_f64(rand::random_range(0.25..0.75))) => {}
+                () = node.damage_signal.notified() => {}
+                () = node.wait_for_index_restart(generation) => {}
+            }
         }
     }
 }
@@ -118,17 +123,24 @@ impl Drop for PendingRepair<'_> {
 }
 
 impl BlockNode {
-    /// Returns all blocks that `group` assigns to `node`.
-    async fn fetch_inventory(&self, group: GroupIndex, node: NodeIndex) -> StoreResult<BlockPage> {
-        let fetch_page = |after| self.index.run_query::<BlockPage>(group, None, Query::ListBlocks { node, after });
-        // Its epochs were closed before the first page was read, so the pages show every block of theirs.
-        let mut inventory = fetch_page(None).await?;
-        let mut previous_count = 0;
-        while let Some(last) = inventory.blocks[previous_count..].last() {
-            previous_count = inventory.blocks.len();
-            inventory.blocks.extend(fetch_page(Some(last.block.id)).await?.blocks);
+    /// A restarted index may be a restored one, which has forgotten the moves of this node's files.
+    async fn wait_for_index_restart(&self, generation: u64) {
+        while self.index.get_connection_generation() == generation {
+            sleep(MIN_RECONCILE_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         }
-        Ok(inventory)
+    }
+
+    /// Returns all blocks that `group` assigns to `node`.
+    async fn fetch_inventory(&self, group: GroupIndex, node: NodeIndex) -> StoreResult<Vec<LocatedBlock>> {
+        let mut blocks: Vec<LocatedBlock> = Vec::new();
+        loop {
+            let query = Query::ListBlocks { node, after: blocks.last().map(|located| located.block.id) };
+            let page: Vec<LocatedBlock> = self.index.run_query(group, None, query).await?;
+            if page.is_empty() {
+                return Ok(blocks);
+            }
+            blocks.extend(page);
+        }
     }
 
     pub(super) fn find_own_shard(&self, located: &LocatedBlock) -> StoreResult<Block> {
@@ -140,7 +152,7 @@ impl BlockNode {
         for group in 0..self.index.topology.get_group_count() {
             let disk = self.disk.clone();
             if !run_blocking(move || disk.list_blocks(group)).await?.is_empty() {
-                for located in self.fetch_inventory(group, self.node_index).await?.blocks {
+                for located in self.fetch_inventory(group, self.node_index).await? {
                     blocks.push(self.find_own_shard(&located)?);
                 }
             }
@@ -162,26 +174,9 @@ impl BlockNode {
         Ok(())
     }
 
+    /// Restores the missing or corrupt files that other nodes can supply, and sweeps the unreferenced ones.
     async fn reconcile_group(&self, group: GroupIndex) -> StoreResult<()> {
-        let damaged_blocks = self.sweep_group(group).await?;
-        self.run_repairs(damaged_blocks.len(), |index| self.restore_shard(&damaged_blocks[index])).await
-    }
-
-    /// Rewrites this node's file of the block, or moves it to another node if this disk has no room.
-    async fn restore_shard(&self, located: &LocatedBlock) -> StoreResult<()> {
-        match self.copy_shard_here(located, self.node_index).await {
-            Err(StoreError::DiskFull) => self.move_shard(located, self.node_index).await,
-            result => result,
-        }
-    }
-
-    /// Deletes the unreferenced blocks of closed epochs, and returns the missing or corrupt blocks that have other nodes.
-    async fn sweep_group(&self, group: GroupIndex) -> StoreResult<Vec<LocatedBlock>> {
-        let _sweep = self.sweep_lock.write().await;
-        let generation = self.index.get_connection_generation();
-        // Read first, so that the inventory has the successor of a block that is replaced in between.
-        let successor_ids = self.fetch_successor_file_ids(group).await?;
-        let BlockPage { blocks, closed_epochs } = self.fetch_inventory(group, self.node_index).await?;
+        let blocks = self.fetch_inventory(group, self.node_index).await?;
         let disk = self.disk.clone();
         let mut unreferenced_ids = run_blocking(move || disk.list_blocks(group)).await?;
         let mut damaged_blocks = Vec::new();
@@ -191,14 +186,17 @@ impl BlockNode {
                 damaged_blocks.push(located);
             }
         }
-        let is_garbage = |id: &BlockId| closed_epochs.contains(&id.epoch) && !successor_ids.contains(id);
-        let garbage: Vec<BlockId> = unreferenced_ids.into_iter().filter(is_garbage).collect();
-        if !garbage.is_empty() && self.index.get_connection_generation() != generation {
-            return Err(StoreError::Unavailable("the index may have been restored during the sweep".to_owned()));
+        let sweep_result = self.sweep_files(group, &Vec::from_iter(unreferenced_ids), Uploads::MayBeRunning).await;
+        let restore_shard = |index| self.restore_shard(&damaged_blocks[index]);
+        self.run_repairs(damaged_blocks.len(), restore_shard).await.and(sweep_result)
+    }
+
+    /// Rewrites this node's file of the block, or moves it to another node if this disk has no room.
+    async fn restore_shard(&self, located: &LocatedBlock) -> StoreResult<()> {
+        match self.copy_shard_here(located, self.node_index).await {
+            Err(StoreError::DiskFull) => self.move_shard(located, self.node_index).await,
+            result => result,
         }
-        self.counters.blocks.lock().swept_block_count += garbage.len() as u64;
-        self.delete_local_blocks(garbage).await?;
-        Ok(damaged_blocks)
     }
 
     /// Stores the file that `holder` should have on this node.
@@ -230,7 +228,7 @@ impl BlockNode {
     async fn evacuate_node(&self, old_node: NodeIndex) -> StoreResult<()> {
         let mut blocks = Vec::new();
         for group in 0..self.index.topology.get_group_count() {
-            blocks.extend(self.fetch_inventory(group, old_node).await?.blocks);
+            blocks.extend(self.fetch_inventory(group, old_node).await?);
         }
         let is_readable = |node: NodeIndex| self.health.get_route(node) != Route::Down;
         let count_spare_files = |located: &LocatedBlock| {

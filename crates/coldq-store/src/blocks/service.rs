@@ -71,6 +71,10 @@ pub enum BlockRequest {
     FindFiles {
         ids: Vec<BlockId>,
     },
+    /// Succeeds if the node has the whole `file` intact, and is not about to delete it.
+    Verify {
+        file: Block,
+    },
 }
 
 impl Service for BlockNode {
@@ -96,6 +100,7 @@ impl Service for BlockNode {
                 let find_files = move || Vec::from_iter((0..ids.len()).filter(|&index| disk.has_block(ids[index])));
                 reply.send(Ok(run_limited(&self.disk_read_slots, find_files).await));
             }
+            BlockRequest::Verify { file } => reply.send(self.verify_local_file(file).await),
             BlockRequest::Delete { ids } => reply.send(self.delete_local_blocks(ids).await),
             BlockRequest::Adopt { block, old_node } => reply.send(Box::pin(self.adopt_block(&block, old_node)).await),
             BlockRequest::Ping => reply.send_with_payload(Ok(self.health.is_network_busy()), payload),

@@ -6,11 +6,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use coldq_profile::{AccessKey, ClusterSecret, is_probe_request};
-use http::header::{CONNECTION, EXPECT};
+use futures::TryFutureExt;
+use http::header::{CONNECTION, DATE, EXPECT};
 use http::{HeaderValue, Method, Request};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
@@ -79,7 +80,7 @@ impl HttpServer {
         let service = hyper::service::service_fn(|request| {
             let request_index = request_count.fetch_add(1, Ordering::Relaxed);
             let is_last_request = self.requests_per_connection.is_some_and(|limit| request_index >= limit.get() - 1);
-            Box::pin(self.serve_request(request, is_last_request))
+            Box::pin(self.serve_request(request, is_last_request).map_ok(add_date_header))
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER_BYTES);
@@ -116,6 +117,13 @@ impl HttpServer {
         }
         Ok(response)
     }
+}
+
+/// Clients take their clock from this header. Hyper's own stays frozen after the clock is set back, until it catches up.
+fn add_date_header(mut response: HttpResponse) -> HttpResponse {
+    let date = httpdate::fmt_http_date(SystemTime::now());
+    response.headers_mut().insert(DATE, date.try_into().expect("a date is ASCII"));
+    response
 }
 
 struct DerivedCredentials(ClusterSecret);

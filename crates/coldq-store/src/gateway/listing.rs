@@ -56,7 +56,7 @@ impl Gateway {
         let list_group =
             |group, charge| self.index.run_query::<ListPage>(group, charge, Query::ListObjects(query.clone()));
         let mut page = list_group(group, charge).await?;
-        let nested_groups = page.nested_groups;
+        let nested_groups = page.nested_groups & !(1 << group);
         let groups = (0..self.index.topology.get_group_count()).filter(|group| nested_groups & 1 << group != 0);
         for nested_page in try_join_all(groups.map(|group| list_group(group, None))).await? {
             page.entries.extend(nested_page.entries);

@@ -13,8 +13,8 @@ use super::Gateway;
 use crate::error::{StoreError, StoreResult};
 use crate::index::deadline::Deadline;
 use crate::index::protocol::{Charge, Command, Query, WriteOutcome};
-use crate::object::{ObjectName, get_directory};
-use crate::topology::{GroupIndex, GroupMask};
+use crate::object::{ObjectName, list_ancestor_directories};
+use crate::topology::GroupIndex;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -71,7 +71,7 @@ impl Gateway {
     }
 
     async fn register_key(&self, name: &ObjectName, group: GroupIndex) -> StoreResult<()> {
-        let Some(parent) = get_parent_directory(name.get_directory()) else { return Ok(()) };
+        let Some(parent) = list_ancestor_directories(name.get_directory()).next() else { return Ok(()) };
         let seed = xxh3_64_with_seed(name.bucket.as_bytes(), group.into());
         let cache_key = (xxh3_128_with_seed(parent.as_bytes(), seed), self.index.get_connection_generation());
         if self.registered_directories.get(&cache_key).await.is_none() {
@@ -84,22 +84,11 @@ impl Gateway {
 
     /// Adds `group` to the masks of `parent` and its ancestors.
     async fn register_group(&self, bucket: &str, parent: &str, group: GroupIndex) -> StoreResult<()> {
-        let directories: Vec<&str> = std::iter::successors(Some(parent), |child| get_parent_directory(child)).collect();
         let mut registrations = Vec::new();
-        for directory in directories {
-            registrations.push(self.add_nested_group(bucket, directory, group));
+        for directory in std::iter::once(parent).chain(list_ancestor_directories(parent)) {
+            registrations.push(self.index.add_nested_group(bucket, directory, group));
         }
         try_join_all(registrations).await.map(drop)
-    }
-
-    async fn add_nested_group(&self, bucket: &str, directory: &str, group: GroupIndex) -> StoreResult<()> {
-        let owner = self.index.topology.find_group(bucket, directory);
-        let (bucket, directory) = (bucket.to_owned(), directory.to_owned());
-        let query = Query::GetNestedGroups { bucket: bucket.clone(), directory: directory.clone() };
-        if owner != group && self.index.run_query::<GroupMask>(owner, None, query).await? & 1 << group == 0 {
-            self.index.run_command(owner, None, Command::AddNestedGroup { bucket, directory, group }).await?;
-        }
-        Ok(())
     }
 
     /// Runs `command`, and deletes the blocks that it frees.
@@ -117,8 +106,4 @@ impl Gateway {
         self.blocks.delete_freed_blocks(std::mem::take(&mut outcome.freed_blocks));
         Ok(outcome)
     }
-}
-
-fn get_parent_directory(directory: &str) -> Option<&str> {
-    directory.strip_suffix('/').map(get_directory)
 }

@@ -120,6 +120,17 @@ impl IndexClient {
         self.call_leader(IndexRequest::new(group, charge, operation), memory_bytes).await
     }
 
+    /// Records that `group` may hold keys below `directory`, unless that is known.
+    pub async fn add_nested_group(&self, bucket: &str, directory: &str, group: GroupIndex) -> StoreResult<()> {
+        let owner = self.topology.find_group(bucket, directory);
+        let (bucket, directory) = (bucket.to_owned(), directory.to_owned());
+        let query = Query::GetNestedGroups { bucket: bucket.clone(), directory: directory.clone() };
+        if owner != group && self.run_query::<GroupMask>(owner, None, query).await? & 1 << group == 0 {
+            self.run_command(owner, None, Command::AddNestedGroup { bucket, directory, group }).await?;
+        }
+        Ok(())
+    }
+
     /// Sets the fence `token` on `bucket`, or removes it if that is `None`.
     pub async fn set_bucket_fence(&self, group: GroupIndex, token: u64, bucket: Option<&str>) -> StoreResult<()> {
         let operation = Operation::SetBucketFence { token, bucket: bucket.map(str::to_owned) };

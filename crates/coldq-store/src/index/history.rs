@@ -82,8 +82,8 @@ impl History {
     /// been read after `self`.
     pub fn is_foreign(&self, peers: &[&Self]) -> bool {
         let &[first, second] = peers else { return false };
-        // Two directories that were just started do not outvote a replica that has been serving.
-        if has_conflict(peers) || (self.is_current && !first.is_current && !second.is_current) {
+        // Two directories that were just started outvote no replica: they may as well be the foreign ones.
+        if has_conflict(peers) || (!first.is_current && !second.is_current) {
             return false;
         }
         let is_conflicting = has_conflict(&[self, first, second]);

@@ -5,7 +5,6 @@
 //! Each adopts the new term before it resumes, which excludes every leader of an older one.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -21,9 +20,8 @@ use super::history_verification::describe_conflict;
 use super::protocol::Query;
 use super::raft_network::{RaftRequest, ReplicaStatus};
 use super::replica::Replica;
-use super::rows::{ACCEPTED_LOSS_KEY, ReadRows};
 use super::{RaftId, RaftTypes, generate_raft_id};
-use crate::topology::{GroupIndex, GroupMask, NodeIndex, Role};
+use crate::topology::{GroupIndex, NodeIndex, Role};
 
 /// Puts the restarted group beyond the elections that only an unreachable replica has seen. If that one returns, it is
 /// rebuilt if it has applied an entry that the group lacks.
@@ -37,13 +35,6 @@ const MAX_RESTART_ATTEMPTS: usize = 3;
 type ReplicaStatuses = Vec<(NodeIndex, Option<ReplicaStatus>)>;
 
 impl Replica {
-    /// Returns the groups that a listing must visit, whatever the directory rows say. After a loss that is all of them,
-    /// because other groups keep the keys that lost rows referred to, and gateways cache those rows.
-    pub fn read_unrecorded_groups(&self, rows: &impl ReadRows) -> io::Result<GroupMask> {
-        let all_groups = GroupMask::MAX >> (GroupMask::BITS - u32::from(self.topology.get_group_count()));
-        Ok(rows.read_row(ACCEPTED_LOSS_KEY)?.map_or(0, |()| all_groups))
-    }
-
     /// Returns the status after the last Raft message has been handled.
     pub async fn set_suspension(&self, is_suspended: bool) -> anyhow::Result<ReplicaStatus> {
         let mut end_time = timeout(SUSPENSION_TIMEOUT, self.suspension_end_time.write()).await?;

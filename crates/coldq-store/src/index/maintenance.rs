@@ -43,6 +43,7 @@ pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Res
     tokio::select! {
         result = lead_group => result,
         never = replica.monitor_leadership() => match never {},
+        never = replica.complete_directory_rows() => match never {},
         result = replica.verify_returning_peers() => match result? {},
         result = maintain_storage(replica) => result,
         result = scrub_periodically(replica, args.scrub_mib_per_second) => result,

@@ -9,6 +9,7 @@ pub mod client;
 mod commands;
 mod damage;
 pub mod deadline;
+mod directory_rows;
 mod epochs;
 mod founding;
 mod history;
@@ -35,6 +36,7 @@ mod verified_file;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -87,9 +89,10 @@ impl Service for IndexService {
             return Box::pin(relay::relay_request(&replica, &self.relay_peers, request, reply)).await;
         }
         let charge = request.charge.as_ref();
+        let has_complete_directory_rows = replica.has_complete_directory_rows.load(Ordering::SeqCst);
         match request.operation {
             Operation::Read(query) => match replica.prepare_read(charge).await {
-                Ok(()) => answer_query(&replica, &self.hints, query, reply),
+                Ok(()) => answer_query(&replica, &self.hints, has_complete_directory_rows, query, reply),
                 Err(error) => reply.send::<()>(Err(error)),
             },
             Operation::Write(command, deadline) => reply.send(replica.propose_command(command, charge, deadline).await),

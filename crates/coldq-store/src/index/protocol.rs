@@ -1,5 +1,6 @@
 //! Requests that index nodes serve. The documentation of each variant names the type of its reply.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -70,7 +71,7 @@ pub enum Query {
     ListParts { name: ObjectName, upload_id: UploadId },
     /// Replies with `Vec<PendingUpload>`, at most `max_count` of them, ordered by key and upload ID.
     ListUploads { bucket: String, prefix: String, after: (String, UploadId), max_count: usize },
-    /// Replies with [`BlockPage`].
+    /// Replies with a page of `Vec<LocatedBlock>` in ascending order, which is empty after the last.
     ListBlocks { node: NodeIndex, after: Option<BlockId> },
     /// Replies with [`coldq_profile::ImpairedNodes`].
     AssessHealth(Option<HealthReport>),
@@ -82,6 +83,10 @@ pub enum Query {
     GetLeaderTime,
     /// Replies with a page of `Vec<NarrowBlock>` in ascending order, which is empty after the last.
     ListNarrowBlocks { after: Option<BlockId> },
+    /// Replies with [`FileOwners`].
+    LocateFiles(Vec<BlockId>),
+    /// Replies with [`DirectoryPage`].
+    ListEnclosingDirectories { owner: GroupIndex, start: Vec<u8> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -261,9 +266,29 @@ pub struct NarrowBlock {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct BlockPage {
-    /// In ascending order. Empty after the last page.
-    pub blocks: Vec<LocatedBlock>,
+pub struct DirectoryPage {
+    /// Each with its bucket, which comes first.
+    pub directories: BTreeSet<(String, String)>,
+    /// `None` on the last page.
+    pub next_start: Option<Vec<u8>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FileOwner {
+    Unknown,
+    /// The file belongs to the successor of a narrow block that has not been replaced.
+    NarrowBlock,
+    /// The nodes at `positions` should have the file: one for a shard, and all for a copy.
+    Block {
+        located: LocatedBlock,
+        positions: Range<usize>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileOwners {
+    /// In the order of the query.
+    pub owners: Vec<FileOwner>,
     /// The group accepts no new reference to a block from these epochs.
     pub closed_epochs: Range<u32>,
 }

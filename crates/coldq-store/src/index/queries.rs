@@ -13,16 +13,17 @@ use tokio::time::Instant;
 use super::client::IndexClient;
 use super::damage::DamageSignal;
 use super::deadline::LeaderTime;
+use super::directory_rows::list_enclosing_directories;
 use super::hot_ranges::ReadTracker;
 use super::protocol::{
-    BlockPage, BucketRecord, BucketState, FoundObject, ListPage, ListQuery, NarrowBlock, ObjectSlice, PendingUpload,
-    Query, UploadId,
+    BucketRecord, BucketState, FileOwner, FileOwners, FoundObject, ListPage, ListQuery, NarrowBlock, ObjectSlice,
+    PendingUpload, Query, UploadId,
 };
 use super::replica::Replica;
 use super::rows::*;
 use crate::error::StoreError;
 use crate::health::{HealthAssessment, HealthReport};
-use crate::object::{Block, BlockId, ByteRange, Content, ObjectName, ObjectSummary, get_directory};
+use crate::object::{Block, BlockId, ByteRange, Content, LocatedBlock, ObjectName, ObjectSummary, get_directory};
 use crate::rpc::Reply;
 use crate::topology::{GroupMask, NodeIndex, Role};
 
@@ -65,7 +66,14 @@ impl PlacementHints {
     }
 }
 
-pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, reply: Reply) {
+/// `has_complete_directory_rows` must have been read before the replica confirmed its leadership.
+pub fn answer_query(
+    replica: &Replica,
+    hints: &PlacementHints,
+    has_complete_directory_rows: bool,
+    query: Query,
+    reply: Reply,
+) {
     let rows = &*replica.state_machine.get_view();
     let reply = QueryReply { reply, damage: &replica.damage };
     match query {
@@ -73,7 +81,7 @@ pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, rep
         Query::GetObject { name, range, gateway } => {
             reply.send_result(get_object(rows, name, range).map(|object| hints.add_to_object(object, gateway)));
         }
-        Query::ListObjects(query) => reply.send_result(list_objects(rows, &query, replica)),
+        Query::ListObjects(query) => reply.send_result(list_objects(rows, &query, has_complete_directory_rows)),
         Query::GetBucket { bucket } => reply.send_result(get_bucket(rows, &bucket, replica.read_leader_time())),
         Query::GetLeaderTime => reply.send_result(Ok(replica.read_leader_time())),
         Query::ListBuckets => reply.send_result(list_buckets(rows)),
@@ -89,6 +97,10 @@ pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, rep
         Query::ListNarrowBlocks { after } => reply.send_result(list_narrow_blocks(rows, after)),
         Query::GetPart { name, upload_id, part_number, digest } => {
             reply.send_result(get_part(rows, &name, &upload_id, part_number, digest));
+        }
+        Query::LocateFiles(file_ids) => reply.send_result(locate_files(rows, &file_ids)),
+        Query::ListEnclosingDirectories { owner, start } => {
+            reply.send_result(list_enclosing_directories(rows, &replica.topology, owner, &start));
         }
         Query::LocateBlock(block) => reply.send_result(rows.locate_block(block).map_err(RowError::from)),
     }
@@ -150,10 +162,13 @@ fn read_slice(rows: &impl ReadRows, name: &ObjectName, is_inline: bool, range: R
     Ok(create_slice(Content::Blocks(blocks), first_block_offset))
 }
 
-fn list_objects(rows: &impl ReadRows, query: &ListQuery, replica: &Replica) -> RowResult<ListPage> {
+fn list_objects(rows: &impl ReadRows, query: &ListQuery, has_complete_directory_rows: bool) -> RowResult<ListPage> {
     rows.read_bucket(&query.bucket)?;
-    let nested_groups =
-        replica.read_unrecorded_groups(rows)? | get_nested_groups(rows, &query.bucket, get_directory(&query.prefix))?;
+    // After a loss, other groups keep the keys that lost rows referred to, and gateways cache those rows.
+    let nested_groups = match has_complete_directory_rows && rows.read_row::<()>(ACCEPTED_LOSS_KEY)?.is_none() {
+        true => get_nested_groups(rows, &query.bucket, get_directory(&query.prefix))?,
+        false => GroupMask::MAX,
+    };
     let mut page = ListPage { entries: Vec::new(), is_truncated: false, nested_groups };
     let row_prefix = encode_object_key(&query.bucket, &query.prefix);
     let key_offset = row_prefix.len() - query.prefix.len();
@@ -254,10 +269,38 @@ fn list_narrow_blocks(rows: &impl ReadRows, after: Option<BlockId>) -> RowResult
     blocks.into_iter().map(locate_block).collect()
 }
 
-fn list_blocks(rows: &impl ReadRows, node: NodeIndex, after: Option<BlockId>) -> RowResult<BlockPage> {
+fn list_blocks(rows: &impl ReadRows, node: NodeIndex, after: Option<BlockId>) -> RowResult<Vec<LocatedBlock>> {
     let after = after.map(|block_id| encode_inventory_key(node, block_id)).unwrap_or_default();
     let blocks = rows.collect_rows(&encode_inventory_prefix(node), &after, BLOCKS_PER_PAGE)?;
-    let blocks = blocks.into_iter().map(|block| rows.locate_block(block)).collect::<io::Result<_>>()?;
+    Ok(blocks.into_iter().map(|block| rows.locate_block(block)).collect::<io::Result<_>>()?)
+}
+
+fn find_file_owner(rows: &impl ReadRows, file_id: BlockId) -> io::Result<FileOwner> {
+    let (prefix, mut blocks) = (encode_location_prefix(file_id), Vec::new());
+    rows.scan_rows(&prefix, &[], |row_key, value| {
+        let block_id = BlockId::from_bytes(&row_key[1..]).ok_or_else(|| io::Error::other("invalid location key"))?;
+        let nodes: Vec<NodeIndex> = decode_row(value)?;
+        let block = rows.read_row(&encode_inventory_key(nodes[0], block_id))?;
+        blocks.extend(block.map(|block| LocatedBlock { block, nodes }));
+        Ok(ControlFlow::<()>::Continue(()))
+    })?;
+    let has_successor_file = |located: &LocatedBlock| {
+        located.is_narrow() && located.block.list_successor_files().iter().any(|file| file.id == file_id)
+    };
+    if blocks.iter().any(has_successor_file) {
+        return Ok(FileOwner::NarrowBlock);
+    }
+    let find_positions = |located: LocatedBlock| {
+        let mut positions = (0..located.nodes.len()).filter(|&position| located.get_shard(position).id == file_id);
+        let first_position = positions.next()?;
+        let positions = first_position..positions.next_back().unwrap_or(first_position) + 1;
+        Some(FileOwner::Block { located, positions })
+    };
+    Ok(blocks.into_iter().find_map(find_positions).unwrap_or(FileOwner::Unknown))
+}
+
+fn locate_files(rows: &impl ReadRows, file_ids: &[BlockId]) -> RowResult<FileOwners> {
+    let owners = file_ids.iter().map(|&file_id| find_file_owner(rows, file_id)).collect::<io::Result<_>>()?;
     let epochs = rows.read_epochs()?;
-    Ok(BlockPage { blocks, closed_epochs: epochs.first..epochs.previous })
+    Ok(FileOwners { owners, closed_epochs: epochs.first..epochs.previous })
 }

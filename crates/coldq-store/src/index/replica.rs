@@ -32,7 +32,7 @@ use super::raft_log::RaftLog;
 use super::raft_network::{AppendRefusal, RaftMessage, RaftNetwork, RaftRequest, ReplicaStatus, SNAPSHOT_TIMEOUT};
 use super::rate_limiter::RateLimiter;
 use super::recovery::Recovery;
-use super::state_machine::{SnapshotData, StateMachine};
+use super::state_machine::{SnapshotData, StateMachine, get_applied_id_path, read_noted_applied_id};
 use super::{RaftId, RaftTypes, generate_raft_id, get_node_index};
 use crate::data_directory::{DataDirectory, create_directory, run_blocking};
 use crate::error::{StoreError, StoreResult};
@@ -71,6 +71,8 @@ pub struct Replica {
     clock: LeaderClock,
     pub data_directory: Arc<DataDirectory>,
     pub is_disk_full: AtomicBool,
+    /// See [`Self::complete_directory_rows`].
+    pub has_complete_directory_rows: AtomicBool,
     /// The current leader, if this replica's pings to it fail.
     pub unreachable_leader: Mutex<Option<RaftId>>,
     directory: PathBuf,
@@ -83,11 +85,11 @@ pub struct Replica {
 impl Replica {
     pub async fn open(context: &NodeContext, group: GroupIndex, damage: DamageSignal) -> anyhow::Result<Arc<Self>> {
         let (directory, node_index) = (get_replica_directory(context, group), context.identity.node_index);
-        let (raft_id, log, state_machine) = {
-            let (directory, damage) = (directory.clone(), damage.clone());
-            run_blocking(move || open_files(&directory, node_index, &damage)).await?
-        };
         let nodes = context.topology.get_replicas(group);
+        let (raft_id, log, state_machine) = {
+            let (directory, damage, is_only_replica) = (directory.clone(), damage.clone(), nodes.len() == 1);
+            run_blocking(move || open_files(&directory, node_index, is_only_replica, &damage)).await?
+        };
         let peers: Vec<_> = nodes.iter().copied().filter(|&node| node != node_index).collect();
         let network = RaftNetwork::new(&context.topology, group, node_index, peers.clone());
         let config = Arc::new(create_raft_config().validate()?);
@@ -112,6 +114,7 @@ impl Replica {
             suspension_end_time: Instant::now().into(),
             data_directory: context.directory.clone(),
             is_disk_full: AtomicBool::new(context.directory.check_free_space().is_err()),
+            has_complete_directory_rows: AtomicBool::new(context.topology.get_group_count() == 1),
             unreachable_leader: Mutex::default(),
             directory,
             snapshot_transfer: Mutex::new(None),
@@ -348,12 +351,16 @@ pub fn get_replica_directory(context: &NodeContext, group: GroupIndex) -> PathBu
 fn open_files(
     directory: &Path,
     node_index: NodeIndex,
+    is_only_replica: bool,
     damage: &DamageSignal,
 ) -> anyhow::Result<(RaftId, RaftLog, StateMachine)> {
     let (id_path, log_path, state_path) =
         (directory.join("raft-id"), directory.join("log"), directory.join("state.redb"));
     create_directory(directory)?;
     if !log_path.try_exists()? {
+        if state_path.try_exists()? {
+            return Err(damage.report_damage(format!("the Raft log `{}` is missing", log_path.display())).into());
+        }
         write_file_atomically(&id_path, generate_raft_id(node_index).to_string().as_bytes())?;
     }
     let id_bytes = match fs::read(&id_path) {
@@ -364,6 +371,15 @@ fn open_files(
     let raft_id =
         raft_id.ok_or_else(|| damage.report_damage(format!("`{}` is missing or damaged", id_path.display())))?;
     let log = RaftLog::open(&log_path, damage.clone())?;
+    // With peers, a leader may apply an entry before its own log has it, and recovery fetches what is missing.
+    if is_only_replica && read_noted_applied_id(&state_path)? > log.get_last_log_id() {
+        let cause = format!(
+            "the Raft log `{}` lacks acknowledged writes; restore it, or remove `{}` to continue without them",
+            log_path.display(),
+            get_applied_id_path(&state_path).display()
+        );
+        return Err(damage.report_damage(cause).into());
+    }
     let state_machine = StateMachine::open(&state_path, damage)?;
     if state_machine.get_last_applied_id() < log.get_purged_log_id() {
         let cause = format!("`{}` lacks entries that were purged from the log", state_path.display());

@@ -26,7 +26,7 @@ pub const HISTORY_TAG: &[u8] = b"h";
 pub const BUCKET_TAG: &[u8] = b"b";
 pub const INVENTORY_TAG: &[u8] = b"i";
 pub const NARROW_TAG: &[u8] = b"n";
-const OBJECT_TAG: &[u8] = b"o";
+pub const OBJECT_TAG: &[u8] = b"o";
 pub const UPLOAD_TAG: &[u8] = b"u";
 
 /// The log ID of a leader's first entry.
@@ -71,6 +71,13 @@ pub fn encode_part_key(upload_id: &UploadId, part_number: u16) -> Vec<u8> {
 /// The `Vec<NodeIndex>` of a block's copies.
 pub fn encode_location_key(block_id: BlockId) -> Vec<u8> {
     [b"l", &block_id.to_bytes()[..]].concat()
+}
+
+/// The common prefix of the locations of all blocks that may own the file `file_id`, or be replaced by one that does.
+pub fn encode_location_prefix(file_id: BlockId) -> Vec<u8> {
+    let mut key = encode_location_key(file_id);
+    key.pop();
+    key
 }
 
 /// The common prefix of a store node's inventory, whose rows hold a [`Block`].

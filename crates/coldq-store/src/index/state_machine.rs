@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -76,9 +76,8 @@ impl StateMachine {
         })?;
         let ((), view) = run_transaction(&database, true, upgrade_rows)?;
         let (last_applied_id, _) = read_applied_state(&*view)?;
-        let applied_id_path = path.with_extension("applied-id");
-        let applied_id_file = open_file(&applied_id_path)?;
-        let (previously_applied_id, _) = decode_record(&fs::read(applied_id_path)?).unwrap_or_default();
+        let applied_id_file = open_file(&get_applied_id_path(path))?;
+        let previously_applied_id = read_noted_applied_id(path)?;
         sync_parent_directory(path)?;
         let (view, last_applied_id) = (RwLock::new(view), Mutex::new(last_applied_id));
         let (database, transaction_start_time) = (Mutex::new(database), Mutex::default());
@@ -149,6 +148,18 @@ impl StateMachine {
             Ok((output, view))
         })
         .await
+    }
+}
+
+pub fn get_applied_id_path(database_path: &Path) -> PathBuf {
+    database_path.with_extension("applied-id")
+}
+
+/// Returns the last entry that an earlier run is known to have applied, without opening the database.
+pub fn read_noted_applied_id(database_path: &Path) -> io::Result<Option<LogIdOf<RaftTypes>>> {
+    match fs::read(get_applied_id_path(database_path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => Ok(decode_record(&bytes?).and_then(|(applied_id, _)| applied_id)),
     }
 }
 

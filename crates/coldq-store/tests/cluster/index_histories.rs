@@ -193,6 +193,48 @@ async fn fork_of_an_idle_running_cluster_is_discarded() -> Result<()> {
 }
 
 #[tokio::test]
+async fn two_directories_of_a_fork_do_not_outvote_the_third_in_a_stopped_cluster() -> Result<()> {
+    let mut store = Store::start(None).await?;
+    let mut fork = Store::start(Some(&store.create_backup()?)).await?;
+    fork.write_keys_to_node("abandoned", NODES).await?;
+    fork.write_keys_to_node("also-abandoned", [1, 0, 2].map(Node::Index)).await?;
+    let live_nodes = [2, 1, 0].map(Node::Index);
+    store.write_keys_to_node("confirmed", live_nodes).await?;
+
+    store.restore_nodes(&NODES, 2, &fork.create_backup()?)?;
+
+    let is_decided = async || Ok(store.has_reported_conflict().await || store.count_discards(NODES[2]) > 0);
+    wait_until("the histories are compared", is_decided).await?;
+    assert_eq!(store.count_discards(NODES[2]), 0);
+    NODES[..2].iter().try_for_each(|&node| store.cluster.destroy_node(node))?;
+    NODES[..2].iter().try_for_each(|&node| store.cluster.start_node(node))?;
+    store.cluster.admin.accept_index_loss().await?;
+    store.verify_keys().await
+}
+
+/// The disks equal those of one history in which one replica lagged and another has an old copy.
+#[tokio::test]
+#[should_panic(expected = "missing or unexpected")]
+async fn fork_of_an_idle_stopped_cluster_is_not_followed() {
+    let mut store = Store::start(None).await.unwrap();
+    store.write_keys("confirmed").await.unwrap();
+    let backup = store.create_backup().unwrap();
+    let mut fork = Store::start(Some(&backup)).await.unwrap();
+    fork.write_keys_to_node("abandoned", NODES).await.unwrap();
+    NODES.into_iter().for_each(|node| store.cluster.kill_node(node).unwrap());
+    let fork_backup = fork.create_backup().unwrap();
+    for (node, source) in NODES.into_iter().zip([&fork_backup, &backup, &backup]) {
+        let directory = store.cluster.get_data_directory(node);
+        fs::remove_dir_all(&directory).unwrap();
+        copy_directory(&source.directory.path().join(format!("{node:?}")), &directory).unwrap();
+    }
+
+    NODES.into_iter().for_each(|node| store.cluster.start_node(node).unwrap());
+
+    store.verify_keys().await.unwrap();
+}
+
+#[tokio::test]
 async fn two_histories_without_a_majority_wait_for_the_operators_choice() -> Result<()> {
     let mut store = Store::start(None).await?;
     let backup = store.create_backup()?;

@@ -6,6 +6,7 @@ mod erasure_coding;
 mod format_upgrade;
 mod index_histories;
 mod index_recovery;
+mod index_restores;
 mod limits;
 mod linearizability;
 mod one_way_failures;

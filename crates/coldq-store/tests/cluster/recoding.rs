@@ -95,6 +95,7 @@ async fn index_that_is_restored_to_before_the_recoding_finds_the_new_files_after
 
     fs::write(&garbage_path, "garbage")?;
     wait_until("the epoch is swept", async || Ok(!garbage_path.exists())).await?;
+    verify_object(&cluster.create_client(0), &locate_key("key"), SIZE).await?;
     start_store_nodes(&mut cluster, 10..12)?;
     let is_readable = async || Ok(verify_object(&cluster.create_client(0), &locate_key("key"), SIZE).await.is_ok());
     wait_until("the object is readable", is_readable).await
