@@ -27,3 +27,14 @@ The crate grew by about 150 lines instead of shrinking: the guesses were a few l
 `MSFT,1234\n` cut to `MSFT,12` has exactly the bytes of a complete file without a final line end, which RFC 4180 allows, and editors and many exporters write.
 Refusing those refuses an ordinary input, and would still accept a cut after a line end or a gzip member. Comparing the files of a pattern with each other is another guess.
 So no reader can tell; only `trailer` can. The expected failure is in `tests/known_issues/test_csv_issues.py`.
+
+## Comparison with DuckDB
+
+723 files of under 300 kB from `data/csv` of DuckDB's repository, without its fuzzing and crash sets, were each read by `FROM 'file'` in coldq and in DuckDB 2.0.1.
+
+| | Equal | Different | Refused only by coldq | Refused by both | Refused only by DuckDB |
+|---|---|---|---|---|---|
+| 75d8752 | 232 | 30 | 403 | 50 | 8 |
+| With these fixes | 233 | 28 | 404 | 50 | 8 |
+
+Only `phonenumbers.csv` and `mixed_decimal.csv` changed. The 28 differences are in names or types, apart from one value: `'` quotes nothing in coldq, `#` starts no comment, a first line is a header, and regional numbers and dates get a type.
