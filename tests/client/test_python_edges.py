@@ -2,7 +2,7 @@
 
 import threading
 import uuid
-from datetime import date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from functools import cache
 
 import numpy
@@ -190,3 +190,47 @@ def test_none_option_keeps_the_default_of_the_connection_and_the_environment(col
     assert connection.sql(sql, time_zone=None, max_cost=1).to_rows() == [(9,)]
     with pytest.raises(coldq.CostLimitError):
         connection.sql("SELECT sum(n) FROM numbers", max_cost=None)
+
+
+@pytest.mark.parametrize(
+    "write", ["INSERT INTO log VALUES (1)", "DELETE FROM log", "CREATE OR REPLACE TABLE log AS SELECT 1 AS x"]
+)
+def test_settings_and_temporary_objects_outlast_a_write_in_their_text(connection, write):
+    connection.sql("CREATE TABLE log (x INTEGER); CREATE TABLE bars AS SELECT 100 AS x")
+    definitions = "CREATE TEMP TABLE bars AS SELECT 1 AS x; SET VARIABLE v = 2; CREATE MACRO twice(x) AS 2 * x"
+
+    connection.sql(f"SET TimeZone = 'America/New_York'; {definitions}; {write}")
+
+    sql = "SELECT x, twice(getvariable('v')), hour(TIMESTAMPTZ '2026-01-05 15:00:00+00') FROM bars"
+    assert connection.sql(sql).to_rows() == [(1, 4, 10)]
+    connection.sql("DROP TABLE bars")
+    assert connection.sql("FROM bars").to_rows() == [(100,)]
+
+
+def test_view_with_a_parameter_holds_for_the_write_in_its_text(connection):
+    connection.sql("CREATE TEMP VIEW v AS SELECT $x AS x; CREATE TABLE t AS FROM v", {"x": 7})
+    assert connection.sql("FROM t").to_rows() == [(7,)]
+
+
+def test_listing_has_the_temporary_tables_of_the_open_transaction(connection):
+    for sql in ["CREATE TEMP TABLE dropped AS SELECT 1", "BEGIN", "CREATE TEMP TABLE created AS SELECT 1"]:
+        connection.sql(sql)
+    connection.sql("DROP TABLE dropped")
+    assert list(connection.list_tables()) == ["created"]
+    connection.rollback()
+    assert list(connection.list_tables()) == ["dropped"]
+
+
+def test_infinite_dates_are_the_bounds_of_their_python_types(connection):
+    result = connection.sql(
+        """SELECT v::DATE, v::TIMESTAMP, v::TIMESTAMPTZ
+        FROM (VALUES (1, 'infinity'), (2, '-infinity'), (3, NULL), (4, '2026-01-05')) t(k, v) ORDER BY k"""
+    )
+    times = [datetime.max, datetime.min, None, datetime(2026, 1, 5)]
+    assert result.to_rows() == [(time and time.date(), time, time and time.replace(tzinfo=UTC)) for time in times]
+    assert "<td>9999-12-31</td>" in result._repr_html_()
+
+
+def test_preview_shows_times_that_python_lacks(connection):
+    html = connection.sql("SELECT TIME '24:00:00', TIME_NS '09:30:00.123456789', TIME '09:30:00.5'")._repr_html_()
+    assert "<td>24:00:00</td><td>09:30:00.123456789</td><td>09:30:00.500000</td>" in html

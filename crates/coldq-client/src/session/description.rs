@@ -44,7 +44,7 @@ impl Session {
             catalog_name.map_or(shared, |name| attached.remove(&name.to_ascii_lowercase()).unwrap_or_default());
         let tables = version.tables.into_keys().map(|name| (name, "table"));
         let views = version.views.into_keys().map(|name| (name, "view"));
-        let temporary_names = self.list_temporary_relations().into_iter().filter(|_| catalog_name.is_none());
+        let temporary_names = self.list_temporary_relations(caller).into_iter().filter(|_| catalog_name.is_none());
         Ok(tables.chain(views).chain(temporary_names.map(|name| (name, "temporary"))).collect())
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod transaction;
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread::ThreadId;
 use std::time::Instant;
 
 use coldq_aws::draw_system_random;
@@ -229,8 +230,13 @@ impl Session {
         &self.connection
     }
 
-    pub fn list_temporary_relations(&self) -> Vec<String> {
-        self.definitions.lock().list_relation_names()
+    /// Includes the changes of the open transaction, if `caller` has begun it.
+    pub fn list_temporary_relations(&self, caller: Option<ThreadId>) -> Vec<String> {
+        let mut definitions = self.definitions.lock().clone();
+        if let Ok(Some(transaction)) = self.find_transaction(caller) {
+            transaction.apply_definition_edits(&mut definitions);
+        }
+        definitions.list_relation_names()
     }
 
     pub fn clear_definitions(&self) {
@@ -348,7 +354,11 @@ impl Session {
         is_estimate: bool,
     ) -> Result<(&'a str, Command)> {
         context.start_statement(context.options.start_time.unwrap_or_else(Instant::now))?;
-        while commands.len() > 1 && !context.can_inline_definitions(&commands, is_estimate).await? {
+        // One user's session keeps what precedes a write. A shared session, or an estimate, limits that to the text.
+        let outlasts_writes = self.keeps_transactions && !is_estimate;
+        let ends_with_query = matches!(commands.back(), Some((_, Command::Query)));
+        let may_inline = ends_with_query || !outlasts_writes;
+        while commands.len() > 1 && !(may_inline && context.can_inline_definitions(&commands, is_estimate).await?) {
             let (statement, command) = commands.pop_front().expect("the length is checked");
             if let Command::Create(definition @ Definition { kind, name, .. }) = &command
                 && is_estimate
@@ -358,7 +368,12 @@ impl Session {
                     "the text cannot be estimated, because the temporary {kind} `{name}` must be evaluated before its query"
                 )));
             }
-            let outlasts_text = commands.iter().all(|(text, command)| command.get_query(text).is_none());
+            let needs_parameters = matches!(&command, Command::Create(definition)
+                if matches!(definition.kind, ObjectKind::Macro | ObjectKind::View) && definition.refuse_parameters().is_err());
+            let outlasts_text = match may_inline || needs_parameters {
+                true => commands.iter().all(|(text, command)| command.get_query(text).is_none()),
+                false => true,
+            };
             Box::pin(self.run_command(context, statement, command, outlasts_text)).await?;
             context.start_statement(Instant::now())?;
         }

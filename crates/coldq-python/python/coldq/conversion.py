@@ -100,11 +100,29 @@ def convert_interval(interval: pa.MonthDayNano | None) -> timedelta | pa.MonthDa
     return timedelta(days=interval.days, microseconds=microseconds)
 
 
+def convert_infinite_dates(column: pa.ChunkedArray | pa.Array) -> list[Any]:
+    """As in DuckDB, `infinity` becomes the largest value of the Python type, and `-infinity` the smallest."""
+    is_date = pa.types.is_date32(column.type)
+    max_count = 2**31 - 1 if is_date else 2**63 - 1
+    bounds: list[date] = [date.min, date.max]
+    if not is_date:
+        bounds = [bound.replace(tzinfo=column.type.tz and UTC) for bound in (datetime.min, datetime.max)]
+    return [
+        bounds[scalar.value > 0] if scalar.is_valid and abs(scalar.value) == max_count else scalar.as_py()
+        for scalar in column
+    ]
+
+
 def convert_to_rows(table: pa.Table | pa.RecordBatch) -> list[tuple[Any, ...]]:
     """A `HUGEINT`, such as a sum of integers, becomes `int`, and an interval without months `timedelta`."""
 
     def convert_column(column: pa.ChunkedArray | pa.Array) -> list[Any]:
-        values: list[Any] = column.to_pylist()
+        try:
+            values: list[Any] = column.to_pylist()
+        except OverflowError:
+            if not (pa.types.is_date32(column.type) or pa.types.is_timestamp(column.type)):
+                raise
+            return convert_infinite_dates(column)
         if column.type == HUGEINT_TYPE:
             return [None if value is None else int(value) for value in values]
         if column.type == pa.month_day_nano_interval():
@@ -113,6 +131,21 @@ def convert_to_rows(table: pa.Table | pa.RecordBatch) -> list[tuple[Any, ...]]:
 
     check_times(table, NANOSECONDS_BY_UNIT["us"])
     return list(zip(*map(convert_column, table.columns), strict=True))
+
+
+def format_values(column: pa.Array) -> list[str]:
+    """Keeps a time's nanoseconds and `24:00:00`, which Python's `time` lacks."""
+
+    def format_time(count: int) -> str:
+        seconds, nanoseconds = divmod(count * NANOSECONDS_BY_UNIT[column.type.unit], 10**9)
+        fraction = f".{nanoseconds:09}".removesuffix("000") if nanoseconds else ""
+        return f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}{fraction}"
+
+    if pa.types.is_time(column.type):
+        return [format_time(scalar.value) if scalar.is_valid else "NULL" for scalar in column]
+    if pa.types.is_date32(column.type) or pa.types.is_timestamp(column.type):
+        return ["NULL" if value is None else str(value) for value in convert_infinite_dates(column)]
+    return [str(scalar) if scalar.is_valid else "NULL" for scalar in column]
 
 
 def unify_duration_units(rows: list[tuple[Any, ...]], column_index: int) -> list[tuple[Any, ...]]:

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import pyarrow as pa
 
 from coldq import _native
-from coldq.conversion import convert_to_pandas, convert_to_polars, convert_to_rows
+from coldq.conversion import convert_to_pandas, convert_to_polars, convert_to_rows, format_values
 from coldq.errors import ProgrammingError
 from coldq.iteration import require_complete_iteration
 
@@ -137,9 +137,11 @@ class Result:
             return summary
         schema, batches = self._open_batches()
         rows = [format_html_row("th", schema.names)]
-        batch_rows = (zip(*batch.slice(0, PREVIEW_ROW_COUNT).columns, strict=True) for batch in batches)
+        batch_rows = (
+            zip(*map(format_values, batch.slice(0, PREVIEW_ROW_COUNT).columns), strict=True) for batch in batches
+        )
         for values in islice(chain.from_iterable(batch_rows), PREVIEW_ROW_COUNT):
-            rows.append(format_html_row("td", (str(value) if value.is_valid else "NULL" for value in values)))
+            rows.append(format_html_row("td", values))
         return f"<table>{''.join(rows)}</table>{summary}"
 
     def __repr__(self) -> str:

@@ -234,7 +234,8 @@ impl Shell {
         eprintln!("coldq {}. Enter .help for help.", env!("CARGO_PKG_VERSION"));
         let mut next_input = None;
         loop {
-            let temporary_tables = self.session.list_temporary_relations().into_iter().map(|name| (name, Vec::new()));
+            let temporary_tables =
+                self.session.list_temporary_relations(None).into_iter().map(|name| (name, Vec::new()));
             let tables = catalog_tables.iter().cloned().chain(temporary_tables).collect();
             editor.editor.set_helper(Some(SqlHelper { tables }));
             next_input = match next_input {

@@ -247,7 +247,7 @@ impl Shell {
             .into_iter()
             .map(|(name, columns)| (name, if columns.is_empty() { "(view)".into() } else { columns.join(", ") }));
         let temporary_tables =
-            self.session.list_temporary_relations().into_iter().map(|name| (name, "(temporary)".into()));
+            self.session.list_temporary_relations(None).into_iter().map(|name| (name, "(temporary)".into()));
         let mut tables: Vec<(String, String)> = catalog_tables.chain(temporary_tables).collect();
         if let Some(selected_name) = selected_name {
             tables.retain(|(name, _)| name.eq_ignore_ascii_case(selected_name));

@@ -1,0 +1,11 @@
+# A write discarded the settings and temporary tables before it
+
+- Found by: the model that tested clients again, CON5 and CON7.
+- Symptom: in Python, after `SET TimeZone = ..; INSERT ..` in one text, later queries ran in UTC. After `CREATE TEMP TABLE bars ..; INSERT ..`, `DROP TABLE bars` dropped the shared table.
+  Also, `list_tables` omitted an open transaction's temporary tables, so Ibis could not cache one after `BEGIN`.
+- Cause: a definition before a query is planned with it and ends with its text, which spares a temporary table its own query. A write counted as a query, although the manual lists them apart.
+  The listing read the session's definitions without the transaction's edits.
+- Fix: in the session of one user, only a query that returns rows limits them to its text. A view or macro with bound parameters cannot outlast its values, and stays with its write.
+  `coldq serve` keeps the old scope, because all its connections share one session. The listing applies the caller's transaction.
+- Cost: a temporary table before a write runs as its own query. Running such a text twice needs `CREATE OR REPLACE`, as in DuckDB.
+- Tests: `test_settings_and_temporary_objects_outlast_a_write_in_their_text` and `test_listing_has_the_temporary_tables_of_the_open_transaction`.
