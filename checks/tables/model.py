@@ -4,8 +4,10 @@ import struct
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
-from itertools import combinations
-from typing import NamedTuple
+from itertools import combinations, product
+from typing import NamedTuple, TypeVar
+
+Item = TypeVar("Item")
 
 
 class Row(NamedTuple):
@@ -69,7 +71,10 @@ class Table:
     merged_ranges: frozenset[File] = frozenset()
     """Each has the rows of some remembered files, for all of which one range may stand."""
     deleted_rows: frozenset[tuple[File, Row]] = frozenset()
+    """Also those of the listed files that have disappeared, which may return."""
     ignored_files: frozenset[File] = frozenset()
+    doubtful_files: frozenset[File] = frozenset()
+    """They were absent when a file was accepted. If that was of their day, they lost their retirement or bitmap."""
     archived_files: frozenset[File] = frozenset()
     """As of the last refresh."""
     price_type: str | None = None
@@ -113,7 +118,7 @@ class RefreshOptions:
     drops_missing_files: bool | None = None
     price_type: str | None = None
     retired_name: str | None = None
-    """A key, or a directory that ends in `/`. So is `accepted_name`."""
+    """A key, or a directory that ends in `/`. So is `accepted_name`. If both are given, they are the same directory."""
     accepted_name: str | None = None
 
 
@@ -151,7 +156,54 @@ def has_overlapping_pair(files: Iterable[File], other_files: Iterable[File]) -> 
     )
 
 
+def list_subsets(items: Iterable[Item]) -> list[frozenset[Item]]:
+    items = list(items)
+    return [frozenset(subset) for count in range(len(items) + 1) for subset in combinations(items, count)]
+
+
+def describe_contents(file: File) -> tuple[str, list[str]]:
+    """Files with the same ETag and partition directories have the same rows."""
+    return file.etag, [name for name in str(file.key).split("/") if "=" in name]
+
+
+def list_absent_files(table: Table, listing: Listing) -> frozenset[File]:
+    """Returns the base files that `listing` lacks, and the files that had deleted rows when they disappeared."""
+    earlier_files = {file for file, _ in table.deleted_rows} - table.base_files
+    return select_listed_files(table.base_files - listing.files | earlier_files)
+
+
+def list_possible_moves(absent_files: frozenset[File], new_files: frozenset[File]) -> list[dict[File, File]]:
+    """Each maps new files to absent ones with the same rows. The first keys are taken."""
+    moves: list[dict[File, File]] = [{}]
+    for file in sorted(new_files, key=lambda file: str(file.key)):
+        candidates = {other for other in absent_files if describe_contents(other) == describe_contents(file)}
+        moves = [
+            move | {file: other} for move, other in product(moves, candidates) if other not in move.values()
+        ] or moves
+    return moves
+
+
 def predict_refresh(table: Table, listing: Listing, options: RefreshOptions) -> set[Outcome]:
+    etags, outcomes = {file.etag for file in listing.files}, set()
+    doubtful_files = {file for file in table.doubtful_files if file.etag in etags}
+    for forgotten_files in list_subsets(doubtful_files):
+        known = replace(
+            table,
+            doubtful_files=table.doubtful_files - doubtful_files,
+            retired_files=table.retired_files - forgotten_files,
+            deleted_rows=table.deleted_rows - table.select_deleted_rows(forgotten_files),
+        )
+        retired_files = {file for file in known.retired_files if file.key != options.accepted_name}
+        new_files = listing.files - known.base_files - retired_files
+        new_files = frozenset(file for file in new_files if file.key != options.retired_name)
+        for moves in list_possible_moves(list_absent_files(known, listing), new_files):
+            outcomes |= predict_refresh_with_moves(known, listing, options, moves)
+    return outcomes
+
+
+def predict_refresh_with_moves(
+    table: Table, listing: Listing, options: RefreshOptions, moves: dict[File, File]
+) -> set[Outcome]:
     refusal = {Outcome(table, False)}
     names = [name for name in (options.retired_name, options.accepted_name) if name]
     old_files = select_listed_files(table.base_files)
@@ -162,20 +214,31 @@ def predict_refresh(table: Table, listing: Listing, options: RefreshOptions) -> 
     ):
         return refusal
     retired_files = table.retired_files - {file for file in listing.files if file.key == options.accepted_name}
-    ignored_files = select_named_files(listing.files - old_files - retired_files, options.retired_name)
+    new_files = listing.files - old_files - retired_files - moves.keys()
+    ignored_files = select_named_files(new_files, None if options.accepted_name else options.retired_name)
     kept_keys = {file.key for file in old_files} - {options.retired_name}
     ignored_files = frozenset(file for file in ignored_files if file.key not in kept_keys)
-    files = listing.files - retired_files - ignored_files
+    skipped_files = listing.files & retired_files | ignored_files
+    files = listing.files - skipped_files
     added_files = files - old_files
-    unconfirmed_files = added_files - select_named_files(added_files, options.accepted_name)
+    accepted_files = select_named_files(added_files - moves.keys(), options.accepted_name)
+    unconfirmed_files = added_files - accepted_files - moves.keys()
     base_files = table.base_files - old_files | files
     valid_parts = frozenset(part for part in table.parts if part.sources <= base_files)
     invalid_sources = select_listed_files(file for part in table.parts - valid_parts for file in part.sources)
+    kept_keys = {file.key for file in files.union(moves.values())}
+    removed_files = {file for file in old_files if file.rows and file.key not in kept_keys}
+    undecided_files = skipped_files - select_named_files(skipped_files, options.retired_name)
     drops_missing_files = options.drops_missing_files
     if drops_missing_files is None:
         drops_missing_files = table.drops_missing_files
     if (
-        ({file.key for file in invalid_sources} - {file.key for file in files} and not drops_missing_files)
+        ({file.key for file in invalid_sources} - kept_keys and not drops_missing_files)
+        or (
+            {file.key for file in removed_files} & {file.key for file in ignored_files}
+            and not options.drops_missing_files
+        )
+        or select_named_files(undecided_files & table.ignored_files - table.remembered_files, options.accepted_name)
         or (added_files | invalid_sources) & listing.archived_files
         or has_overlapping_pair(unconfirmed_files, table.remembered_files)
         or any(
@@ -185,27 +248,41 @@ def predict_refresh(table: Table, listing: Listing, options: RefreshOptions) -> 
         )
     ):
         return refusal
+    moved_rows = {(file, row) for file, old in moves.items() for other, row in table.deleted_rows if other == old}
+    deleted_rows = table.deleted_rows - table.select_deleted_rows(added_files.union(moves.values())) | moved_rows
+    later_keys = {file.key for file in files | ignored_files}
+    retired_files = frozenset(file for file in retired_files if file.key not in later_keys) | ignored_files
+    absent_files = select_listed_files(retired_files.union(file for file, _ in deleted_rows) - listing.files)
     successor = replace(
         table,
         exists=True,
         base_files=base_files,
-        deleted_rows=table.select_deleted_rows(base_files),
+        deleted_rows=deleted_rows,
         parts=valid_parts,
-        retired_files=retired_files | ignored_files,
+        retired_files=retired_files,
+        remembered_files=table.remembered_files.union(file for file, _ in moved_rows),
         ignored_files=table.ignored_files | ignored_files,
+        doubtful_files=table.doubtful_files - files - ignored_files | (absent_files if accepted_files else set()),
         archived_files=files & listing.archived_files,
         price_type=options.price_type or table.price_type,
         drops_missing_files=drops_missing_files if options.is_add else table.drops_missing_files,
     )
     outcomes = {Outcome(successor, True)}
-    if not base_files or has_overlapping_pair(unconfirmed_files, table.merged_ranges):
+    # The model lacks the stored order and the bounds of parts. `checks.deliveries` shows which refusals are needed.
+    remembered_days = [list_days([file]) for file in table.remembered_files | table.merged_ranges]
+    if (
+        not base_files
+        or any(has_overlap(list_days([file]), days) for file in unconfirmed_files for days in remembered_days)
+        or (undecided_files and (options.accepted_name or removed_files))
+        or (skipped_files and removed_files and not options.drops_missing_files)
+    ):
         outcomes |= refusal
     if successor.price_type != table.price_type or {file.schema for file in files} != {old.schema for old in old_files}:
         # The model infers no types. Any part may be invalid, and one that stays must still have the right values.
         droppable_parts = [part for part in valid_parts if not part.sources & listing.archived_files]
-        for count in range(1, len(droppable_parts) + 1):
-            for parts in combinations(droppable_parts, count):
-                outcomes.add(Outcome(replace(successor, parts=valid_parts.difference(parts)), True))
+        outcomes |= {
+            Outcome(replace(successor, parts=valid_parts - parts), True) for parts in list_subsets(droppable_parts)
+        }
         if len(droppable_parts) < len(valid_parts):
             outcomes |= refusal
     return outcomes
@@ -260,10 +337,14 @@ def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> s
         unsorted_files = [file for file in table.list_scanned_user_files() if has_overlap(days, list_days([file]))]
         new_directories = list_directories(listing.files - table.base_files - table.retired_files)
         has_new_file = any(list_directories(part.sources) & new_directories for part in parts)
-        if has_new_file or any(file.key in readable_keys for file in unsorted_files):
+        if has_new_file or {file.key for file in unsorted_files} & {file.key for file in listing.files}:
             return {Outcome(table, False)}
         if not set(days) & set(list_days(table.base_files)):
             outcomes.add(Outcome(table, False))
+    row_counts = [[len(file.rows) for file in select_listed_files(part.sources) if file.rows] for part in parts]
+    if any(len(set(counts)) < len(counts) for counts in row_counts):
+        # Two sources may look like two deliveries.
+        outcomes.add(Outcome(table, False))
     for part in parts:
         name = ",".join(sorted(f"({file.key} {file.etag})" for file in part.sources))
         merged_file = File(None, f"{len(table.promoted_parts)} {name}", tuple(sorted(table.read_rows(part.sources))))
@@ -320,7 +401,9 @@ def predict_delete(table: Table, listing: Listing, is_selected: Callable[[Row], 
         retired_files=table.retired_files | listed_files - kept_files,
         remembered_files=table.remembered_files | listed_files,
         merged_ranges=table.merged_ranges.union(divide_by_day(merged_files[0]), merged_files[1:]),
-        deleted_rows=frozenset(pair for pair in table.deleted_rows | selected_rows if pair[0] in base_files),
+        deleted_rows=frozenset(
+            pair for pair in table.deleted_rows | selected_rows if pair[0] not in table.base_files - base_files
+        ),
         archived_files=table.archived_files.difference(*(part.sources for part in dropped_parts)),
     )
     return {Outcome(successor, True)} | (set() if table.is_readable(listing) else {Outcome(table, False)})
@@ -328,4 +411,6 @@ def predict_delete(table: Table, listing: Listing, is_selected: Callable[[Row], 
 
 def predict_restore(table: Table, listing: Listing, earlier: Table) -> set[Outcome]:
     is_restorable = earlier.exists and earlier.list_scanned_user_files() <= listing.files - listing.archived_files
+    if table.exists and not table.drops_missing_files:
+        earlier = replace(earlier, drops_missing_files=False)
     return {Outcome(earlier if is_restorable else table, is_restorable)}

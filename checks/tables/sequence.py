@@ -204,14 +204,14 @@ class Sequence:
         return self.random.choice([key, key.rpartition("/")[0] + "/", self.archive.prefix, self.archive.prefix])
 
     def refresh_table(self) -> None:
-        draw = self.random.random()
+        draw, name = self.random.random(), self.choose_name()
         self.run_refresh(
             RefreshOptions(
                 is_add=self.random.random() < 0.2 or not any(table.exists for table in self.tables),
                 drops_missing_files=self.random.choice([None, None, None, True, True, False]),
                 price_type=self.random.choice([None] * 10 + ["FLOAT", "DOUBLE"]),
-                retired_name=self.choose_name() if draw < 0.15 else None,
-                accepted_name=self.choose_name() if draw > 0.7 else None,
+                retired_name=name if draw < 0.15 or (draw > 0.85 and name.endswith("/")) else None,
+                accepted_name=name if draw > 0.7 else None,
             )
         )
 
@@ -403,4 +403,7 @@ class Sequence:
         self.is_fault_allowed = False
         self.change_file(self.archive.unarchive_files)
         self.change_file(self.archive.upload_file)
-        self.run_refresh(RefreshOptions(is_add=True, drops_missing_files=True, accepted_name=self.archive.prefix))
+        prefix = self.archive.prefix
+        self.run_refresh(
+            RefreshOptions(is_add=True, drops_missing_files=True, retired_name=prefix, accepted_name=prefix)
+        )

@@ -148,7 +148,7 @@ class Sequence:
 
     def refresh_tables(self) -> None:
         """The choices are those with which no change of the files is refused."""
-        options = ["--missing-files", "drop", "--accept", self.archive.prefix]
+        options = ["--missing-files", "drop", "--accept", self.archive.prefix, "--retire", self.archive.prefix]
         self.run_change("refresh table", "table", "refresh", "t", *options)
 
     def change_file(self) -> None:

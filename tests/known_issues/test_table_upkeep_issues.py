@@ -1,10 +1,13 @@
 """Known issues: files whose records lack what would tell a harmless case from a harmful one."""
 
+from datetime import datetime
+
 import pytest
 
 from harness.cloud import start_cloud
 from harness.process import CommandError
 from tests.support.old_catalogs import OldCatalog, read_objects
+from tests.support.optimized_tables import Table
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="fastparquet gives a categorical the same index")
@@ -14,3 +17,33 @@ def test_archived_pyarrow_file_with_only_time_columns_is_pruned_by_its_bounds(tm
         catalog.archived_paths.add("times/1.parquet")
         assert catalog.run_table_command("refresh", "times", check=False).returncode == 0
         assert catalog.run_sql("SELECT ts::DATE FROM times WHERE ts >= '2026-01-02'") == ["2026-01-02"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files of two exchanges look the same")
+def test_promotion_refuses_two_deliveries_with_different_row_counts(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1, 2, 3])
+    table.put_file("day=1/corrected.parquet", id=[1, 3])
+    table.add_files()
+    table.optimize_files()
+    assert table.promote_parts("--all", check=False).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next day in `exchange=1/` looks the same")
+def test_redelivery_is_refused_if_a_load_time_is_the_only_date_or_timestamp(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1], loaded_at=[datetime(2026, 1, 2)])
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    table.put_file("day=1/b.parquet", id=[1], loaded_at=[datetime(2026, 1, 3)])
+    assert table.add_files(check=False).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="a scan converts a column before it applies the bitmap")
+def test_deleted_value_need_not_fit_a_declared_type(cloud):
+    table = Table(cloud)
+    table.put_file("a.parquet", id=[1, 2**40, 3])
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id > 3")
+    table.refresh_files("--type", "id=INTEGER")
+    assert table.read_rows() == ["1", "3"]

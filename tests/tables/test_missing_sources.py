@@ -162,6 +162,18 @@ def test_part_with_an_archived_source_is_never_dropped(table):
     assert read_ids(table) == [0, 1, 2, 4, 3]
 
 
+def test_promotion_refuses_a_partition_with_an_unsorted_archived_file(table):
+    def archive_file(request, _):
+        response = forward_request(request)
+        body = re.sub(rb"(/late\.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body)
+        return replace(response, body=body) if "list-type" in request.target else response
+
+    table.put_file("day=1/late.parquet", id=[9])
+    table.refresh_files()
+    process = run_proxied_command(table.cloud, archive_file, "table", "promote", "t", "--partition", "day=1")
+    assert process.returncode == 1 and "late.parquet`; run `coldq table optimize`" in process.stderr
+
+
 def test_refusal_of_one_table_does_not_stop_the_refresh_of_another(table):
     other, corrupt = Table(table.cloud), Table(table.cloud)
     for source in (other, corrupt):
@@ -184,11 +196,11 @@ def test_directory_does_not_become_a_partition_that_promoted_rows_lack(cloud):
     table.add_files()
     table.optimize_files("--sort-by", "id")
     table.delete_file("day=1/a.parquet")
-    table.promote_parts()
+    table.promote_parts("--accept", f"{table.url}/other/")
     table.put_file("day=2/a.parquet", id=[2])
     table.assert_refresh_fails("`day` would become a partition column")
     table.run_sql("CREATE TABLE saved AS FROM t")
     table.run_sql("DELETE FROM t")
-    table.refresh_files("--accept", f"{table.url}/day=2/a.parquet")
+    table.refresh_files("--accept", f"{table.url}/day=2/a.parquet", "--retire", f"{table.url}/other/")
     table.run_sql("INSERT INTO t SELECT id, nullif(id, 0) FROM saved")
     assert table.run_sql("SELECT id, day FROM t ORDER BY id") == ["0,", "1,1", "2,2"]

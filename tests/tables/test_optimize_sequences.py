@@ -74,7 +74,7 @@ class Sequence:
     def declare_type(self):
         # A promoted file keeps the values that a declared type has rounded.
         price_type = self.random.choice(["price=FLOAT", "price=DOUBLE"])
-        self.refresh_tables("--type", "id=DECIMAL(12,1)" if self.retired_files else price_type)
+        self.refresh_tables("--type", "id=DECIMAL(12,1)" if self.retired_copies else price_type)
 
     def insert_row(self):
         self.next_id += 2
@@ -95,7 +95,7 @@ class Sequence:
 
     def promote_table(self):
         self.optimize_table()
-        self.log.append(self.optimized.promote_parts("--all").stderr)
+        self.log.append(self.optimized.promote_parts("--all", "--accept", f"{self.optimized.url}/").stderr)
         for name, rows in self.base_files.items():
             self.retired_files.append((name, rows))
             copy_name = f"{name}.{len(self.log)}.parquet"
@@ -116,7 +116,7 @@ class Sequence:
         choices = ("--missing-files", "drop", "--accept", f"{self.optimized.url}/")
         process = self.optimized.add_files(*choices, *arguments, check=False)
         self.log.append(f"refresh {arguments}: {process.stderr}")
-        self.base_files = files
+        self.base_files, self.retired_files = files, [pair for pair in self.retired_files if pair[0] not in files]
         if process.returncode:
             assert "`venue` would become a partition column" in process.stderr
             assert any("venue=" in name for name in self.retired_copies)
@@ -137,6 +137,9 @@ class Sequence:
         actual, expected = (table.cloud.run_query("FROM t").table for table in (self.optimized, self.control))
         names = sorted(expected.column_names)
         assert sorted(actual.column_names) == names
+        if self.retired_copies and actual.schema.field("price").type == pa.float64():
+            # A promoted file keeps its type after the last file that needed it is gone.
+            expected = expected.drop_columns("price").append_column("price", expected["price"].cast(pa.float64()))
         assert actual.select(names).schema == expected.select(names).schema
         assert sorted(map(str, actual.select(names).to_pylist())) == sorted(
             map(str, expected.select(names).to_pylist())

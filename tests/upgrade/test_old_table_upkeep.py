@@ -57,7 +57,9 @@ SCENARIOS = {
     "listed_compaction_of_deleted_originals": [
         "2",
         (check_command, "refresh compacted", "compacted/day=1/all.parquet"),
-        (check_command, "refresh compacted --retire URL/compacted/day=1/all.parquet"),
+        (check_command, "refresh compacted --retire URL/compacted/day=1/", "compacted/day=1/all.parquet"),
+        (check_command, "refresh compacted --retire URL/compacted/day=1/all.parquet", "--missing-files drop"),
+        (check_command, "refresh compacted --retire URL/compacted/day=1/all.parquet --missing-files drop"),
         (check_rows, "SELECT count(*) = count(DISTINCT id) FROM compacted", "true"),
     ],
     "moved_original": [

@@ -99,7 +99,7 @@ class Sequence:
 
     def promote_table(self):
         self.optimize_table()
-        self.table.promote_parts("--all")
+        self.table.promote_parts("--all", *([] if self.is_created else ["--accept", f"{self.table.url}/"]))
 
     def refresh_table(self):
         if self.is_created:

@@ -149,9 +149,12 @@ def test_deleted_rows_return_only_if_accepted(table):
         table.delete_file(name)
     table.refresh_files()
     table.put_file("day=2/a.parquet", id=[5, 4, 3])
+    table.refresh_files()
+    assert read_ids(table) == [2, 1, 5, 3, 6]
+    table.put_file("day=2/a.parquet", id=[3, 4, 5])
     table.assert_refresh_fails("may repeat rows")
     table.refresh_files("--accept", f"{table.url}/day=2/", "--accept", f"{table.url}/day=1/b.parquet")
-    assert read_ids(table) == [2, 1, 0, 5, 4, 3, 6]
+    assert read_ids(table) == [2, 1, 0, 3, 4, 5, 6]
 
 
 @pytest.mark.parametrize(("day", "spelling"), [("1", "01"), ("2026-01-05", "20260105"), ("20260105", "2026-01-05")])

@@ -22,8 +22,32 @@ const HIDDEN_NAME_HINT: &str = "move them, or use a pattern that excludes that c
 
 const MAX_NAMED_KEY_COUNT: usize = 10;
 
+fn format_all_keys(keys: &[String]) -> String {
+    Vec::from_iter(keys.iter().map(|key| format!("`{key}`"))).join(", ")
+}
+
+fn format_removal_hint(removed_keys: &[String]) -> String {
+    if removed_keys.is_empty() {
+        return String::new();
+    }
+    format!(
+        ". The table does not keep the rows of {}, which are gone, so accept any copy of those",
+        format_keys(removed_keys)
+    )
+}
+
+fn format_time_hint(time_columns: &[String]) -> String {
+    if time_columns.is_empty() {
+        return String::new();
+    }
+    format!(
+        ". An overlap in any of {} counts, until `coldq table optimize` partitions or sorts by one of them",
+        format_keys(time_columns)
+    )
+}
+
 fn format_keys(keys: &[String]) -> String {
-    let names = Vec::from_iter(keys.iter().take(MAX_NAMED_KEY_COUNT).map(|key| format!("`{key}`"))).join(", ");
+    let names = format_all_keys(&keys[..keys.len().min(MAX_NAMED_KEY_COUNT)]);
     match keys.len().saturating_sub(MAX_NAMED_KEY_COUNT) {
         0 => names,
         other_count => format!("{names} and {other_count} more"),
@@ -110,13 +134,46 @@ pub enum CatalogError {
     LogAfterDeletion(String),
 
     #[error(
-        "the new files {} may repeat rows of the retired files {}; skip each with `--retire KEY`, or add all its rows \
-         with `--accept KEY`, which removes no promoted row, so DELETE those that it replaces first. \
-         A KEY that ends in `/` names a directory's new files",
-        format_keys(added_keys),
-        format_keys(retired_keys)
+        "the new files {} may repeat rows of {}, which were retired or lost rows; skip each with `--retire KEY` if the \
+         table keeps its rows, or add all its rows with `--accept KEY` (row_count={row_count} in total). That removes no \
+         promoted row, so DELETE those that it replaces first, and afterwards repeat any DELETE that should apply to it. \
+         A KEY that ends in `/` names a directory's new files{}{}",
+        format_all_keys(added_keys),
+        format_keys(retired_keys),
+        format_removal_hint(removed_keys),
+        format_time_hint(time_columns)
     )]
-    RetiredRowsReturned { added_keys: Vec<String>, retired_keys: Vec<String> },
+    RetiredRowsReturned {
+        added_keys: Vec<String>,
+        row_count: u64,
+        retired_keys: Vec<String>,
+        /// The base files that the refresh would remove or overwrite.
+        removed_keys: Vec<String>,
+        time_columns: Vec<String>,
+    },
+
+    #[error(
+        "the retired files {} may belong with files that this refresh accepts or removes, and the table may lack their \
+         rows; also give `--accept KEY` for each that is still valid and whose rows the table does not keep, and \
+         `--retire KEY` for the others. Only `--retire` can name their directory",
+        format_all_keys(.0)
+    )]
+    RetiredFilesUndecided(Vec<String>),
+
+    #[error(
+        "`--retire` skips {}, and this refresh removes files that may have the same rows; keep those rows with \
+         `--accept KEY` instead, or confirm their removal with `--missing-files drop`",
+        format_all_keys(.0)
+    )]
+    RetirementRemovesRows(Vec<String>),
+
+    #[error(
+        "the files {} may be several deliveries of the same rows, since they have equal row counts and overlapping \
+         ranges; delete the outdated ones and run `coldq table refresh` and `coldq table optimize`, or confirm that all \
+         are needed with `--accept KEY`. A KEY that ends in `/` names a directory",
+        format_all_keys(.0)
+    )]
+    RepeatedDeliveries(Vec<String>),
 
     #[error("`{name}` is not the key or the URL of a file of `{url}`, nor a directory of some that ends in `/`")]
     NamedFileNotListed { name: String, url: ObjectLocation },
@@ -127,7 +184,8 @@ pub enum CatalogError {
     #[error("both `--retire` and `--accept` name `{0}`")]
     FileRetiredAndAccepted(String),
 
-    #[error("these files are in no part, so the table would still need them: {}; run `coldq table optimize` first", format_keys(.0))]
+    #[error("these files are in no part, so the table would still need them: {}; run `coldq table optimize` first, \
+         after restoring any archived ones, or promote only other partitions", format_keys(.0))]
     UnsortedFiles(Vec<String>),
 
     #[error(
@@ -149,6 +207,12 @@ pub enum CatalogError {
         "the new type of column `{0}` cannot hold the values of its promoted files; declare one that does with `--type`"
     )]
     PromotedTypeChanged(String),
+
+    #[error(
+        "column `{0}` would become text, but its promoted files store UUIDs as bytes; keep its present type by declaring \
+         that with `--type`"
+    )]
+    PromotedUuidBytes(String),
 
     #[error(
         "`{column}` would become a partition column, but the rows of `{key}` were promoted without its value; save the \

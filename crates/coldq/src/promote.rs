@@ -19,6 +19,9 @@ pub struct PromoteArgs {
     /// Take all parts
     #[arg(long, conflicts_with = "partitions")]
     all: bool,
+    /// Confirm that this file, or each under a key or URL that ends in /, is no second delivery of another one
+    #[arg(long = "accept", value_name = "KEY")]
+    accepted_names: Vec<String>,
     /// The time allowed for the whole command
     #[arg(long, default_value = "10m", value_parser = parse_timeout)]
     timeout: Duration,
@@ -41,8 +44,10 @@ pub async fn run_promote_command(catalog: Catalog, args: PromoteArgs) -> Result<
         PartSelection::Partitions(args.partitions)
     };
     let (catalog, name) = (catalog.with_deadline(Deadline::from_timeout(args.timeout)), args.name);
-    let promotion =
-        catalog.promote_parts(&name, &selection).await.with_context(|| format!("cannot promote `{name}`"))?;
+    let promotion = catalog
+        .promote_parts(&name, &selection, &args.accepted_names)
+        .await
+        .with_context(|| format!("cannot promote `{name}`"))?;
     let parts = format_count(promotion.part_count as u64, "part");
     let files = format_count(promotion.retired_keys.len() as u64, "file");
     let example = promotion.retired_keys.first().map(|key| format!(", such as `{key}`")).unwrap_or_default();

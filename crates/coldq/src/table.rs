@@ -87,10 +87,10 @@ struct IndexOptions {
     /// What to do if a file that `table optimize` sorted is missing: fail, or drop its rows. `table add` stores the choice.
     #[arg(long, value_name = "ACTION", value_parser = parse_missing_files)]
     missing_files: Option<MissingFiles>,
-    /// Skip this new file, now and later. A key or URL that ends in / names all new files of a directory.
+    /// Skip this new or retired file, now and later. A key or URL that ends in / names those of a directory.
     #[arg(long = "retire", value_name = "KEY")]
     retired_names: Vec<String>,
-    /// Add all rows of this file, although it is retired or may repeat rows of a retired file.
+    /// Add all rows of this file, although it is retired or may repeat rows. A directory names only its new files.
     #[arg(long = "accept", value_name = "KEY")]
     accepted_names: Vec<String>,
     /// The time allowed for the whole command [default: 10m for each query, and for retries after conflicts].
@@ -99,9 +99,12 @@ struct IndexOptions {
 }
 
 impl IndexOptions {
+    fn names_files(&self) -> bool {
+        !self.retired_names.is_empty() || !self.accepted_names.is_empty()
+    }
+
     fn get_choices(&self, table_count: usize) -> anyhow::Result<RefreshChoices> {
-        let names_files = !self.retired_names.is_empty() || !self.accepted_names.is_empty();
-        ensure!(!names_files || table_count == 1, "--retire and --accept need the name of exactly one table");
+        ensure!(!self.names_files() || table_count == 1, "--retire and --accept need the name of exactly one table");
         Ok(RefreshChoices {
             declared_types: self.declared_types.clone(),
             missing_files: self.missing_files,
@@ -119,7 +122,7 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             let selection = TableSelection::Sources(parse_sources(&tables, has_plain_files, &options)?);
             let deadline = options.timeout.map(Deadline::from_timeout);
             let added = connection.add_tables(&selection, deadline).await.context("cannot add tables")?;
-            print_added_tables(&added);
+            print_added_tables(&added, &options);
             terminal::print_version(added.version_number);
         }
         TableCommand::Refresh { names, options, limits } => {
@@ -182,7 +185,7 @@ async fn run_refresh_command(
         let selection = TableSelection::Refresh { names, snapshot_id: options.snapshot_id, choices };
         let added = connection.add_tables(&selection, deadline).await.context("cannot refresh tables")?;
         if !added.tables.is_empty() || added.failures.is_empty() {
-            print_added_tables(&added);
+            print_added_tables(&added, options);
             version_number = Some(added.version_number);
         }
         (table_count, failures) = (added.tables.len() + added.failures.len(), added.failures);
@@ -272,7 +275,7 @@ fn print_column_changes(table_name: &str, previous: &TableRecord, current: &Tabl
     }
 }
 
-fn print_added_tables(added: &AddedTables) {
+fn print_added_tables(added: &AddedTables, options: &IndexOptions) {
     for table in &added.tables {
         print_message(&format!("{}: {}", table.name, describe_size(&table.record)));
         if let Some(previous) = &table.changes.previous_record {
@@ -292,6 +295,11 @@ fn print_added_tables(added: &AddedTables) {
                     format_count(keys.len() as u64, noun)
                 ));
             }
+        }
+        if options.names_files() || options.missing_files == Some(MissingFiles::Drop) {
+            let [added_rows, removed_rows] = [table.changes.added_row_count, table.changes.removed_row_count]
+                .map(|count| format_count(count, "row"));
+            print_message(&format!("{}: added {added_rows}, and removed {removed_rows}", table.name));
         }
         if table.changes.dropped_part_count > 0 {
             let parts = format_count(table.changes.dropped_part_count as u64, "sorted part");

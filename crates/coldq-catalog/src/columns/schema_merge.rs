@@ -83,7 +83,7 @@ fn has_rounding_conversion(file_type: &DataType, table_type: &DataType) -> bool 
 /// Groups the files' columns by name, in order of first appearance.
 fn collect_sources<'a>(files: &'a [DataFile], layouts: &'a [FileLayout]) -> Vec<Vec<ColumnSource<'a>>> {
     let mut groups: Vec<Vec<ColumnSource<'_>>> = Vec::new();
-    for file in files.iter().unique_by(|file| (file.layout_index, &file.value_traits)) {
+    for file in files.iter().unique_by(|file| (file.layout_index, &file.value_traits, file.row_count > 0)) {
         let layout = &layouts[file.layout_index as usize];
         for source in (0..layout.columns.len()).map(|column_index| ColumnSource::new(file, layout, column_index)) {
             match groups.iter_mut().find(|group| group[0].name.eq_ignore_ascii_case(source.name)) {
@@ -126,6 +126,18 @@ pub fn merge_columns(
     options: &SchemaOptions,
     inherited_types: &[(String, DataType)],
 ) -> Result<Vec<TableColumn>> {
+    let columns = merge_each_column(bucket, files, layouts, options, inherited_types)?;
+    columns.into_iter().map(|(_, column)| column).collect()
+}
+
+/// Like [`merge_columns`], but returns each name with its column or its conflict.
+pub(crate) fn merge_each_column(
+    bucket: &str,
+    files: &[DataFile],
+    layouts: &[FileLayout],
+    options: &SchemaOptions,
+    inherited_types: &[(String, DataType)],
+) -> Result<Vec<(String, Result<TableColumn>)>> {
     let mut groups = collect_sources(files, layouts).into_iter().map(|sources| (sources, false)).collect_vec();
     let keys =
         files.iter().filter(|file| !options.ignores_partitions && !file.is_written()).map(|file| file.key.as_str());
@@ -142,7 +154,8 @@ pub fn merge_columns(
         }
         let group_index = groups.iter().position(|(sources, _)| sources[0].name.eq_ignore_ascii_case(name));
         let name = group_index.map_or(name, |index| groups[index].0[0].name);
-        let source = ColumnSource { file: with_directory[0], name, data_type: partition.data_type, traits: Vec::new() };
+        let file = with_directory.iter().find(|file| file.row_count > 0).unwrap_or(&with_directory[0]);
+        let source = ColumnSource { file, name, data_type: partition.data_type, traits: Vec::new() };
         let Some((sources, is_partition)) = group_index.map(|index| &mut groups[index]) else {
             groups.push((vec![source], true));
             continue;
@@ -156,10 +169,10 @@ pub fn merge_columns(
         return Err(CatalogError::DeclaredColumnNotFound(name.clone()));
     }
     let declared_types = [inherited_types, &options.declared_types].concat();
-    groups
-        .iter()
-        .map(|(sources, is_partition)| create_column(bucket, sources, *is_partition, &declared_types))
-        .collect()
+    let create_entry = |(sources, is_partition): &(Vec<ColumnSource<'_>>, bool)| {
+        (sources[0].name.to_owned(), create_column(bucket, sources, *is_partition, &declared_types))
+    };
+    Ok(groups.iter().map(create_entry).collect())
 }
 
 /// If `is_partition`, the first source is the directories.

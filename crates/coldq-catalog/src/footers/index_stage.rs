@@ -135,12 +135,12 @@ async fn describe_object(
 ) -> Result<Option<Vec<u8>>> {
     let reader = object.create_reader(store);
     match read_footer(reader, None).await {
-        Ok((index, _)) => {
+        Ok((index, metadata)) => {
             let file = DataFile {
                 footer_length: index.footer_length,
                 row_count: index.get_row_count(),
                 row_group_count: index.row_groups.len() as u32,
-                value_traits: find_value_traits(reader, &index).await?,
+                value_traits: find_value_traits(reader, &index, &metadata).await?,
                 ..DataFile::default()
             };
             let (bytes, layout) = (postcard::to_stdvec(&index)?, index.layout);

@@ -10,7 +10,7 @@ use parquet::basic::Type as PhysicalType;
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{AsBytes, ByteArrayType, DataType as ValueType, FixedLenByteArrayType, Int96, Int96Type};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 use serde::{Deserialize, Serialize};
@@ -40,8 +40,23 @@ pub fn has_nanoseconds(value: &Int96) -> bool {
     (u64::from(value.data()[1]) << 32 | u64::from(value.data()[0])) as i64 % 1000 != 0
 }
 
+/// A null count cannot tell a NULL list from an empty one, but only a NULL in an optional column has definition level 0.
+fn has_only_null_levels(metadata: &ParquetMetaData, column: &FileColumn) -> bool {
+    let (schema, leaf_index) = (metadata.file_metadata().schema_descr(), column.leaf_indices.start);
+    !column.leaf_indices.is_empty()
+        && schema.get_column_root(leaf_index).is_optional()
+        && metadata.row_groups().iter().all(|row_group| {
+            let histogram = row_group.column(leaf_index).definition_level_histogram();
+            histogram.and_then(|histogram| histogram.get(0)).unwrap_or(0) == row_group.num_rows()
+        })
+}
+
 /// Returns each trait with the index of its column in the file's layout.
-pub(crate) async fn find_value_traits(reader: ObjectReader<'_>, index: &FileIndex) -> Result<Vec<(usize, ValueTrait)>> {
+pub(crate) async fn find_value_traits(
+    reader: ObjectReader<'_>,
+    index: &FileIndex,
+    metadata: &ParquetMetaData,
+) -> Result<Vec<(usize, ValueTrait)>> {
     let layout =
         FileLayout::decode(&index.layout).map_err(|error| CatalogError::corrupt_file(reader.location, error))?;
     let mut traits = Vec::new();
@@ -50,7 +65,8 @@ pub(crate) async fn find_value_traits(reader: ObjectReader<'_>, index: &FileInde
             .filter(|row_group| row_group.columns[column_index].null_count != Some(row_group.row_count))
             .map(|row_group| &row_group.columns[column_index])
             .collect();
-        let Some(first_entry) = entries.first() else {
+        let is_null_nested = column.sql_type.is_nested() && has_only_null_levels(metadata, column);
+        let Some(first_entry) = entries.first().filter(|_| !is_null_nested) else {
             traits.push((column_index, ValueTrait::AllNull));
             continue;
         };

@@ -1,6 +1,7 @@
 //! The state of a table, and the commands that change it.
 
 pub(crate) mod add_tables;
+mod compared_statistics;
 pub(crate) mod deleted_rows;
 pub(crate) mod position_gaps;
 pub(crate) mod restored_files;

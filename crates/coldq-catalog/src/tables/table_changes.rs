@@ -132,7 +132,13 @@ impl Catalog {
     }
 
     /// Makes the parts in `selection` base files of table `name`, and retires their sources. It changes no manifest.
-    pub async fn promote_parts(&self, name: &str, selection: &PartSelection) -> Result<Promotion> {
+    /// `accepted_names` are the keys, URLs or directories of sources that the user has confirmed to repeat no other.
+    pub async fn promote_parts(
+        &self,
+        name: &str,
+        selection: &PartSelection,
+        accepted_names: &[String],
+    ) -> Result<Promotion> {
         let last_promotion = Mutex::new(Promotion::default());
         let edit_version = async |mut version: DatasetVersion| {
             let version_number = version.number;
@@ -149,6 +155,7 @@ impl Catalog {
             let statistics = files.index_statistics();
             let part_indices = state.select_parts(selection, &objects, &statistics)?;
             let related_keys = state.check_promotion(&record.url, selection, &part_indices, &objects)?;
+            self.check_deliveries(&record.url, &state, &part_indices, &objects, accepted_names).await?;
             let sources =
                 part_indices.iter().flat_map(|&index| &state.parts[index].sources).map(|indexed| &indexed.file);
             let retired_keys =

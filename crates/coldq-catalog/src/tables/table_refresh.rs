@@ -56,6 +56,9 @@ pub struct TableChanges {
     pub added_keys: Vec<String>,
     pub changed_keys: Vec<String>,
     pub removed_keys: Vec<String>,
+    /// The rows of the added and changed files, and those that the changed and removed files had.
+    pub added_row_count: u64,
+    pub removed_row_count: u64,
     pub dropped_part_count: usize,
 }
 
@@ -158,29 +161,28 @@ impl TableRefresh {
         previous.map_or(Ok(()), |previous| check_source(source, snapshot.as_ref(), previous, &state))?;
 
         let mut settings = previous.map(|record| record.settings.clone()).unwrap_or_default();
-        let stored_choice = settings.drops_missing_files.then_some(MissingFiles::Drop);
-        let missing_files = source.choices.missing_files.or(stored_choice);
-        let choices = RefreshChoices { missing_files, ..source.choices.clone() };
+        let choices = &source.choices;
         let files = files.filter(|files| has_reusable_indexes(files.table.record, url, snapshot.as_ref()));
         let (mut known_state, mut upgrade) = (Cow::Borrowed(&state), Default::default());
         if let Some(record) = &converted {
             upgrade = record.prepare_refresh(&mut known_state, objects);
         }
-        let mut plan = known_state.plan_refresh(url, objects, &choices, files.is_some())?;
+        let mut plan = known_state.plan_refresh(url, objects, choices, &settings, files.is_some())?;
         let (new_files, skipped_keys) = describe_objects(url, &plan.new_objects, &mut self.footers, run_graph).await?;
-        // Any other bitmaps are those of a log.
-        plan.bitmaps.retain(|_, _| settings.has_deletions);
         let mut next = plan.add_files(new_files);
         if listing.candidates.is_some() && snapshot.is_none() {
             // A log declares every column, and that ends with the log.
             next.columns.retain(|_| previous.is_some_and(|record| record.snapshot.is_none()));
+            if previous.is_some_and(|record| !selects_same_files(&record.url, url, &state)) {
+                next.forget_deleted_columns();
+            }
             next.infer_columns(url, &choices.declared_types)?;
             refuse_rounded_directories(&state, &next, &plan.new_objects)?;
         }
         next.drop_invalid_parts(&listing.written_changes)?;
 
         let mut builder = if snapshot.is_some() {
-            let options = SchemaOptions { declared_types: choices.declared_types, ignores_partitions: false };
+            let options = SchemaOptions { declared_types: choices.declared_types.clone(), ignores_partitions: false };
             TableBuilder::from_listing(url.clone(), next.compute_scan_list(), snapshot.as_ref(), &options)?
         } else {
             TableBuilder::with_directories(url.clone(), next.compute_scan_list(), &next.columns)?
@@ -192,18 +194,22 @@ impl TableRefresh {
             builder.add_stored_manifests(&run_graph(graph).await?)?;
         }
         let mut record = builder.build_record(catalog.store.as_ref()).await?;
-        check_added_files(catalog, &record, &next, &plan.unconfirmed_keys).await?;
+        let order = state.get_order(&settings);
+        let statistics =
+            catalog.load_refresh_statistics(&plan.decisions, converted.as_deref(), (&record, &next), &order).await?;
+        plan.decisions.check_decisions(&state, &mut next, &settings, &statistics)?;
 
         settings.untyped_columns = if listing.candidates.is_some() { next.list_untyped_columns()? } else { Vec::new() };
         settings.state_names = catalog.store_state(&next, &settings.state_names).await?;
         if context.stores_choices {
-            settings.drops_missing_files = missing_files == Some(MissingFiles::Drop);
+            settings.drops_missing_files =
+                choices.missing_files.map_or(settings.drops_missing_files, |choice| choice == MissingFiles::Drop);
             settings.has_plain_files = source.snapshot.has_plain_files;
         }
         (record.settings, record.upgrade) = (settings, upgrade);
         record.keep_substituted_types(next.iterate_retired_layouts());
         catalog.store_manifests(&mut record).await?;
-        let changes = compare_states(url, previous, &state, &next, snapshot.as_ref());
+        let changes = compare_states(url, previous, &state, &next, snapshot.as_ref())?;
         let (record, ignored_keys) = (Arc::new(record), ignored_keys.clone());
         self.table = Some(AddedTable { name: name.clone(), record, skipped_keys, ignored_keys, changes });
         Ok(())
@@ -320,32 +326,19 @@ fn refuse_rounded_directories(previous: &TableState, next: &TableState, new_obje
     Ok(())
 }
 
-/// Compares the files with `keys` with the remembered ones. `record` has the scan list of `state`.
-async fn check_added_files(
-    catalog: &Catalog,
-    record: &TableRecord,
-    state: &TableState,
-    keys: &HashSet<&str>,
-) -> Result<()> {
-    if keys.is_empty() || state.remembered_files.is_empty() {
-        return Ok(());
-    }
-    let files = catalog.load_files(record, &state.list_remembered_columns()).await?;
-    state.check_added_files(keys, &files.index_statistics())
-}
-
 fn compare_states(
     url: &ObjectLocation,
     previous_record: Option<&Arc<TableRecord>>,
     previous: &TableState,
     next: &TableState,
     snapshot: Option<&Snapshot>,
-) -> TableChanges {
+) -> Result<TableChanges> {
     let mut changes = TableChanges {
         previous_record: previous_record.cloned(),
         dropped_part_count: previous.parts.len() - next.parts.len(),
         ..TableChanges::default()
     };
+    let count_rows = |file: &DataFile| Ok(file.row_count.saturating_sub(file.decode_deleted_rows()?.len()));
     let has_same_bucket = previous_record.is_some_and(|record| record.url.bucket == url.bucket);
     let mut old_files: HashMap<_, _> = previous.iterate_listed_files().map(|file| (&file.key, file)).collect();
     for file in next.iterate_listed_files() {
@@ -356,10 +349,13 @@ fn compare_states(
                 if old.etag != file.etag || logged.is_some_and(|logged| logged.deleted_rows != old.deleted_rows) =>
             {
                 changes.changed_keys.push(file.key.clone());
+                changes.removed_row_count += count_rows(old)?;
             }
-            Some(_) => {}
+            Some(_) => continue,
         }
+        changes.added_row_count += count_rows(file)?;
     }
+    changes.removed_row_count += old_files.values().map(|file| count_rows(file)).sum::<Result<u64>>()?;
     changes.removed_keys = old_files.into_keys().sorted().cloned().collect();
-    changes
+    Ok(changes)
 }

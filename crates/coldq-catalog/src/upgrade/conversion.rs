@@ -209,7 +209,7 @@ impl Catalog {
                 [etag].into_iter().chain(new_etags.get(&(key, etag)).copied()).map(move |etag| (key, etag))
             });
             let files = (versions.filter(|version| !base_files.contains(version)))
-                .map(|(key, etag)| RememberedFile { key: key.clone(), etag: etag.clone(), is_retired: true })
+                .map(|(key, etag)| RememberedFile::new(key, etag, true))
                 .collect_vec();
             let ranges = statistics.compute_ranges(part.file_keys.iter().map(String::as_str), &part.order)?;
             groups.extend((!files.is_empty()).then_some(RememberedFiles { files, ranges, is_ignored: false }));

@@ -36,13 +36,14 @@ impl TableRecord {
             let files = state.base_files.iter_mut().filter(|indexed| keys.contains(&indexed.file.key));
             files.for_each(|indexed| indexed.file.size = UNKNOWN_SIZE);
             if self.upgrade.has_missing_originals {
-                // Format 2 may have listed a compaction of them, and a refresh checks only new files.
+                // Format 2 may have listed a compaction of them, and a refresh checks only new and overwritten files.
                 state
                     .parts
                     .iter()
                     .flat_map(|part| &part.sources)
                     .for_each(|indexed| _ = keys.remove(&indexed.file.key));
-                state.base_files.retain(|indexed| !keys.contains(&indexed.file.key));
+                let files = state.base_files.iter_mut().filter(|indexed| keys.contains(&indexed.file.key));
+                files.for_each(|indexed| indexed.file.etag.clear());
             }
         }
         next

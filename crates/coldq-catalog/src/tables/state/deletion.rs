@@ -109,11 +109,7 @@ impl TableState {
         let files = files.filter(|file| deletions.contains_key(&file.key) && file.deleted_rows.is_none());
         let files = files.map(|file| (list_directory_values(&self.columns, &file.key), file)).collect_vec();
         let describe_group = |group: &[(_, &DataFile)]| -> Result<_> {
-            let remember_file = |(_, file): &(_, &DataFile)| RememberedFile {
-                key: file.key.clone(),
-                etag: file.etag.clone(),
-                is_retired: false,
-            };
+            let remember_file = |(_, file): &(_, &DataFile)| RememberedFile::new(&file.key, &file.etag, false);
             let ranges = statistics.compute_ranges(group.iter().map(|(_, file)| file.key.as_str()), order)?;
             Ok(RememberedFiles { files: group.iter().map(remember_file).collect(), ranges, is_ignored: false })
         };

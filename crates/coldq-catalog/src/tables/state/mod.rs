@@ -7,10 +7,16 @@
 //!    base file, and is in no other part. So adding or dropping a part changes no row, only their order.
 //! 3. The scan list is the base files, with each part in place of its first source and without its other sources. The
 //!    table's manifests hold that list, so a query reads nothing else of the state.
-//! 4. A file returns to the scan list only if it is readable, and a retired file to the base files only if the user names it.
+//! 4. A file returns to the scan list only if it is readable. A retired file returns to the base files only if the user
+//!    names it.
 
+mod column_inference;
+mod decisions;
 mod deletion;
 mod interpretation;
+mod moved_files;
+mod named_files;
+mod overlap;
 mod promotion;
 mod promotion_checks;
 mod refresh;
@@ -25,11 +31,14 @@ use std::collections::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::column_inference::mark_hugeints;
+pub(crate) use self::decisions::{PendingDecisions, RefreshStatistics};
 pub(crate) use self::interpretation::{ColumnInterpretation, READER_REVISION};
+pub(crate) use self::overlap::FileStatistics;
 pub use self::promotion::PartSelection;
+pub(crate) use self::refresh::WrittenChanges;
 pub use self::refresh::{MissingFiles, RefreshChoices};
-pub(crate) use self::refresh::{WrittenChanges, mark_hugeints};
-pub(crate) use self::remembered_files::{FileStatistics, RememberedFile, RememberedFiles};
+pub(crate) use self::remembered_files::{RememberedFile, RememberedFiles};
 pub(crate) use self::stored_form::StateMessage;
 use crate::{DataFile, IndexedFile, Result, TableColumn};
 
@@ -190,7 +199,7 @@ impl TableState {
         self.iterate_listed_files().next().is_none() && self.remembered_files.is_empty()
     }
 
-    pub(crate) fn iterate_listed_files(&self) -> impl Iterator<Item = &DataFile> {
+    pub(crate) fn iterate_listed_files(&self) -> impl Iterator<Item = &DataFile> + Clone {
         self.base_files.iter().map(|indexed| &indexed.file).filter(|file| !file.is_written())
     }
 

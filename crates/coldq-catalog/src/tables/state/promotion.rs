@@ -27,7 +27,7 @@ pub enum PartSelection {
 }
 
 /// Replaces timestamps by the numbers of their UTC dates.
-fn convert_to_partition_values(values: &ArrayRef) -> Result<ArrayRef> {
+pub(super) fn convert_to_partition_values(values: &ArrayRef) -> Result<ArrayRef> {
     let DataType::Timestamp(unit, _) = values.data_type() else { return Ok(Arc::clone(values)) };
     let units_per_day = match unit {
         TimeUnit::Second => SECONDS_IN_DAY,
@@ -106,8 +106,9 @@ impl TableState {
             PartSelection::All => statistics.indices.keys().map(String::as_str).collect(),
         };
         // The user is about to delete or archive the files of these partitions.
-        let is_unsorted =
-            |file: &&DataFile| keys.contains(file.key.as_str()) && file.row_count > 0 && is_readable(&file.key);
+        let is_unsorted = |file: &&DataFile| {
+            keys.contains(file.key.as_str()) && file.row_count > 0 && objects.contains_key(&file.key)
+        };
         let unsorted_files = self.iterate_listed_files().filter(is_unsorted);
         let unsorted_keys = unsorted_files.map(|file| file.key.clone()).collect_vec();
         if !unsorted_keys.is_empty() {
@@ -166,9 +167,7 @@ impl Part {
 
     pub(super) fn remember_sources(&self, statistics: &FileStatistics) -> Result<Option<RememberedFiles>> {
         let files = self.sources.iter().map(|indexed| &indexed.file).filter(|file| !file.is_written());
-        let retire_file =
-            |file: &DataFile| RememberedFile { key: file.key.clone(), etag: file.etag.clone(), is_retired: true };
-        let files = files.map(retire_file).collect_vec();
+        let files = files.map(|file| RememberedFile::new(&file.key, &file.etag, true)).collect_vec();
         if files.is_empty() {
             return Ok(None);
         }

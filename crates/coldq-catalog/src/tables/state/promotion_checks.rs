@@ -5,9 +5,11 @@ use std::collections::{HashMap, HashSet};
 use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use itertools::Itertools;
 
-use super::{PartSelection, TableState};
+use super::named_files::NamedFiles;
+use super::overlap::OverlapRule;
+use super::{FileStatistics, PartSelection, TableState};
 use crate::listing::key_matcher::{KeyMatcher, has_parquet_extension};
-use crate::{CatalogError, DataFile, IndexedFile, Result};
+use crate::{CatalogError, DataFile, IndexedFile, Result, TableOrder};
 
 fn get_directory(key: &str) -> &str {
     key.rsplit_once('/').map_or("", |(directory, _)| directory)
@@ -25,7 +27,62 @@ pub(super) fn list_related_keys<'a>(
     related_objects.map(|object| object.key.clone()).sorted().collect()
 }
 
+/// Sources of one part that have equal row counts.
+pub(crate) struct SimilarSources<'a> {
+    pub files: Vec<&'a DataFile>,
+    pub order: &'a TableOrder,
+}
+
 impl TableState {
+    /// Returns the listed sources of the parts at `part_indices` that may be several deliveries of the same rows, without
+    /// those in `accepted_names`.
+    pub(crate) fn group_similar_sources(
+        &self,
+        url: &ObjectLocation,
+        part_indices: &[usize],
+        accepted_names: &[String],
+    ) -> Result<Vec<SimilarSources<'_>>> {
+        // The same command must succeed again after its files were retired.
+        let keys = self.iterate_listed_files().map(|file| file.key.as_str());
+        let keys = keys.chain(self.iterate_remembered_files().map(|file| file.key.as_str()));
+        let (accepted_names, mut groups) = (NamedFiles::new(url, accepted_names, keys)?, Vec::new());
+        for part in part_indices.iter().map(|&index| &self.parts[index]) {
+            let files = part.sources.iter().map(|indexed| &indexed.file);
+            let files = files.filter(|file| {
+                !file.is_written() && file.row_count > 0 && accepted_names.find_match(&file.key).is_none()
+            });
+            let file_lists =
+                files.into_group_map_by(|file| file.row_count).into_values().filter(|files| files.len() > 1);
+            groups.extend(file_lists.map(|files| SimilarSources { files, order: &part.order }));
+        }
+        Ok(groups)
+    }
+
+    /// Fails if two files of one of `groups` overlap. `statistics` describes those that are readable. Of any other file only
+    /// the directories are known, and it is compared only with readable ones.
+    pub(crate) fn check_deliveries(&self, groups: &[SimilarSources<'_>], statistics: &FileStatistics) -> Result<()> {
+        let mut repeated_keys = HashSet::new();
+        for SimilarSources { files, order } in groups {
+            let (rule, keys) = (OverlapRule::for_deliveries(&self.columns, order), files.iter().map(|file| &*file.key));
+            let is_readable = |key: &&str| statistics.indices.contains_key(*key);
+            let readable_files = statistics.select_files(keys.clone().filter(is_readable))?;
+            for key in keys {
+                let ranges = match is_readable(&key) {
+                    true => statistics.compute_column_ranges([key].into_iter(), |_| true)?,
+                    false => Vec::new(),
+                };
+                let indices = rule.find_overlap(&[key], &ranges, &readable_files)?.file_indices;
+                let other_keys =
+                    indices.into_iter().map(|index| readable_files.keys[index]).filter(|other| *other != key);
+                repeated_keys.extend(other_keys.flat_map(|other| [key, other]));
+            }
+        }
+        if repeated_keys.is_empty() {
+            return Ok(());
+        }
+        Err(CatalogError::RepeatedDeliveries(repeated_keys.into_iter().sorted().map(str::to_owned).collect()))
+    }
+
     /// Fails if a file of the parts at `part_indices` is unreadable, or if the user selected them and a directory of their
     /// sources has a file that no refresh has seen. Returns the keys of the files that may repeat a missing source's rows.
     /// `objects` has the written objects and those of the table's `url`.

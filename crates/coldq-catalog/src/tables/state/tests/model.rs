@@ -13,12 +13,12 @@ use itertools::Itertools;
 use parquet::arrow::ArrowSchemaConverter;
 
 use crate::footers::layout::encode_schema;
-use crate::tables::state::{FileStatistics, StateMessage, WrittenChanges, iterate_keys};
+use crate::tables::state::{FileStatistics, RefreshStatistics, StateMessage, WrittenChanges, iterate_keys};
 use crate::tables::table::find_column;
 use crate::tables::table_builder::IndexSource;
 use crate::{
     CatalogError, ColumnStatistics, Containers, DataFile, IndexedFile, MissingFiles, Part, PartSelection,
-    RefreshChoices, Result, TableColumn, TableOrder, TableState,
+    RefreshChoices, Result, TableColumn, TableOrder, TableSettings, TableState,
 };
 
 /// Neither this price nor one a quarter higher is a `FLOAT`.
@@ -47,6 +47,8 @@ pub struct Model {
     written_files: Vec<FileVersion>,
     /// The numbers of the deleted rows of those two kinds of files.
     deleted_rows: HashMap<FileVersion, BTreeSet<usize>>,
+    /// The listed files that had deleted rows when they disappeared.
+    absent_files: Vec<FileVersion>,
     retired_files: BTreeSet<FileVersion>,
     /// Each with true if the table had its rows.
     remembered_files: Vec<(FileVersion, bool)>,
@@ -193,8 +195,9 @@ impl Model {
     }
 
     fn compute_refresh(&self, objects: &[ObjectSummary], choices: &RefreshChoices) -> Result<TableState> {
-        let url = ObjectLocation::new("bucket", "");
-        let mut plan = self.state.plan_refresh(&url, objects, choices, !self.rereads_footers)?;
+        let (url, settings) =
+            (ObjectLocation::new("bucket", ""), TableSettings { has_deletions: true, ..Default::default() });
+        let mut plan = self.state.plan_refresh(&url, objects, choices, &settings, !self.rereads_footers)?;
         let read_footer = |object: &&ObjectSummary| {
             assert_ne!(object.storage_class, StorageClass::Archived);
             let mut indexed = self.contents[&object.etag].0.clone();
@@ -204,21 +207,53 @@ impl Model {
         let mut state = plan.add_files(plan.new_objects.iter().map(read_footer).collect());
         state.infer_columns(&url, &choices.declared_types)?;
         state.drop_invalid_parts(&WrittenChanges::new())?;
-        state.check_added_files(&plan.unconfirmed_keys, &self.compute_statistics(&state))?;
+        let ignored_objects = plan.decisions.list_ignored_objects().into_iter();
+        let statistics = RefreshStatistics {
+            previous_scan_list: self.compute_statistics(if self.state.columns.is_empty() {
+                &state
+            } else {
+                &self.state
+            }),
+            next_scan_list: self.compute_statistics(&state),
+            ignored_files: self
+                .describe_files(&state, &ignored_objects.map(|object| read_footer(&object)).collect_vec()),
+        };
+        plan.decisions.check_decisions(&self.state, &mut state, &settings, &statistics)?;
         Ok(state)
+    }
+
+    /// Pairs each of `files` that becomes a base file with an absent file that has its ETag and directory.
+    fn match_moved_files(
+        &self,
+        files: &BTreeSet<FileVersion>,
+        choices: &RefreshChoices,
+    ) -> HashMap<FileVersion, FileVersion> {
+        let mut absent_files = self.absent_files.iter().chain(self.listed_files.difference(files)).collect_vec();
+        let match_file = |file @ (key, etag): &FileVersion| {
+            let stays_retired = self.retired_files.contains(file) && !choices.accepted_names.contains(key);
+            if stays_retired || choices.retired_names.contains(key) {
+                return None;
+            }
+            let is_same = |other: &&FileVersion| other.1 == *etag && get_directory(&other.0) == get_directory(key);
+            let index = absent_files.iter().rposition(is_same)?;
+            Some((file.clone(), absent_files.remove(index).clone()))
+        };
+        files.difference(&self.listed_files).filter_map(match_file).collect()
     }
 
     /// `objects` may be an earlier result of [`Self::list_objects`]. `choices` names files by their keys.
     pub fn refresh_table(&mut self, objects: &[ObjectSummary], choices: &RefreshChoices) -> Result<()> {
         let files = objects.iter().map(|object| (object.key.clone(), object.etag.clone()));
-        let is_accepted = |file: &FileVersion| choices.accepted_names.contains(&file.0);
+        let all_files: BTreeSet<_> = files.clone().collect();
+        let moves = self.match_moved_files(&all_files, choices);
+        let is_accepted = |file: &FileVersion| choices.accepted_names.contains(&file.0) || moves.contains_key(file);
         let (ignored_files, files): (BTreeSet<_>, BTreeSet<_>) = files
             .filter(|file| is_accepted(file) || !self.retired_files.contains(file))
             .partition(|(key, _)| choices.retired_names.contains(key));
         let sources = self.state.parts.iter().flat_map(|part| list_versions(&part.sources));
         let sources = sources.filter(|source| self.listed_files.contains(source)).collect_vec();
         let lacks_source = choices.missing_files != Some(MissingFiles::Drop)
-            && sources.iter().any(|source| files.iter().all(|file| file.0 != source.0));
+            && sources.iter().any(|source| files.iter().chain(moves.values()).all(|file| file.0 != source.0));
         let remembered_files = self.remembered_files.iter().cloned();
         let remembered_files =
             remembered_files.chain(ignored_files.iter().map(|file| (file.clone(), false))).collect_vec();
@@ -235,6 +270,10 @@ impl Model {
             CatalogError::SourcesMissing { .. } => assert!(lacks_source),
             CatalogError::RetiredRowsReturned { .. } => assert!(repeats_file),
             CatalogError::SourcesArchived(_) => assert!(!archived_sources.is_empty()),
+            CatalogError::RetiredFilesUndecided(keys) => {
+                assert!(keys.iter().all(|key| self.retired_files.iter().any(|file| file.0 == *key)));
+            }
+            CatalogError::RetirementRemovesRows(_) => assert_ne!(choices.missing_files, Some(MissingFiles::Drop)),
             CatalogError::ArchivedFiles { .. }
             | CatalogError::BaseFileRetired(_)
             | CatalogError::NoFiles(_)
@@ -247,9 +286,33 @@ impl Model {
         if state.columns == self.state.columns && files.is_superset(&self.listed_files) {
             assert_eq!(state.parts.len(), self.state.parts.len());
         }
-        self.retired_files = &(&self.retired_files - &files) | &ignored_files;
+        let later_keys: BTreeSet<_> = files.iter().chain(&ignored_files).map(|(key, _)| key).collect();
+        self.retired_files.retain(|(key, _)| !later_keys.contains(key));
+        self.retired_files.extend(ignored_files.iter().cloned());
         self.remembered_files = remembered_files;
-        self.deleted_rows.retain(|file, _| files.contains(file) || self.written_files.contains(file));
+        let bitmaps = moves.iter().filter_map(|(file, old)| Some((file.clone(), self.deleted_rows.remove(old)?)));
+        for (file, numbers) in bitmaps.collect_vec() {
+            self.remembered_files.push((file.clone(), true));
+            self.deleted_rows.insert(file, numbers);
+        }
+        // An accepted file may end the retirement, or drop the bitmap, of one that is not listed.
+        let has_accepted_file = !choices.accepted_names.is_empty();
+        let find_entries = |file: &FileVersion| {
+            let entries = state.iterate_remembered_files();
+            entries.filter(|entry| entry.key == file.0 && entry.etag == file.1).collect_vec()
+        };
+        self.retired_files.retain(|file| {
+            !has_accepted_file || all_files.contains(file) || find_entries(file).iter().any(|entry| entry.is_retired)
+        });
+        self.deleted_rows.retain(|file, _| match files.contains(file) {
+            true => self.listed_files.contains(file) || moves.contains_key(file),
+            false if self.written_files.contains(file) || !has_accepted_file => true,
+            false => find_entries(file).iter().any(|entry| entry.deleted_rows.is_some()),
+        });
+        let absent_files = state.iterate_remembered_files().filter(|file| file.deleted_rows.is_some());
+        self.absent_files = absent_files.map(|file| (file.key.clone(), file.etag.clone())).collect();
+        let is_absent = |file: &&FileVersion| !files.contains(*file) && !self.written_files.contains(file);
+        itertools::assert_equal(self.deleted_rows.keys().filter(is_absent).sorted(), self.absent_files.iter().sorted());
         self.listed_files = files;
         self.commit_state(state, &[]);
         Ok(())

@@ -75,7 +75,7 @@ fn refusal_names_every_retired_file_that_a_new_file_overlaps() -> Result<()> {
     model.run_nightly_job(None)?;
     model.promote_parts(&PartSelection::All)?;
     model.put_file("day=1/v2", &[101, 100], DataType::Int32);
-    let Err(CatalogError::RetiredRowsReturned { added_keys, retired_keys }) = model.run_nightly_job(None) else {
+    let Err(CatalogError::RetiredRowsReturned { added_keys, retired_keys, .. }) = model.run_nightly_job(None) else {
         panic!("the refresh was not refused for retired rows");
     };
     assert_eq!(added_keys, ["day=1/v2"]);

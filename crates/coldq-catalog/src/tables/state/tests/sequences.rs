@@ -117,7 +117,15 @@ fn random_sequences_give_the_rows_of_the_model_or_a_justified_refusal() {
         }
     }
     println!("{outcome_counts:#?}");
-    let refresh_outcomes = ["Ok", "SourcesMissing", "SourcesArchived", "RetiredRowsReturned", "PromotedTypeChanged"];
+    let refresh_outcomes = [
+        "Ok",
+        "SourcesMissing",
+        "SourcesArchived",
+        "RetiredRowsReturned",
+        "RetiredFilesUndecided",
+        "RetirementRemovesRows",
+        "PromotedTypeChanged",
+    ];
     let other_outcomes = [
         "part Some(true)",
         "part Some(false)",

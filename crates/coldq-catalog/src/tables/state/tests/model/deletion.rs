@@ -37,11 +37,15 @@ impl Model {
         let row_count: u64 = deletions.values().map(|deletion| deletion.row_count).sum();
         assert_eq!(row_count, self.delete_expected_rows(is_selected));
 
+        let promoted_file_count = state.promoted_parts.iter().flat_map(|part| &part.file_keys).count();
         let sources = state.list_divided_sources(&deletions);
         deletions.extend(self.select_rows(&sources, is_selected));
         let statistics = self.describe_files(&state, &[&scan_list[..], &sources].concat());
         state.delete_rows(&deletions, &statistics, &TableOrder::default()).unwrap();
-        self.check_same_columns(&state);
+        // A promoted file may have been the only reason for a wider type.
+        if state.promoted_parts.iter().flat_map(|part| &part.file_keys).count() == promoted_file_count {
+            self.check_same_columns(&state);
+        }
         let has_same_parts = state.parts.len() == self.state.parts.len();
         let rows = self.scan_files(&scan_list).into_iter().map(|(row, _)| row);
         let expected_ids: Vec<u64> = rows.filter(|row| !is_selected(row)).map(|row| row.id).collect();

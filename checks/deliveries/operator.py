@@ -1,0 +1,134 @@
+"""An operator who does what docs/sorting.md and the error messages advise.
+
+The operator knows from the vendor's notices which files are valid, can query the table, and notes what was promoted.
+"""
+
+import csv
+import io
+import re
+import subprocess
+from collections import Counter
+from datetime import date
+from random import Random
+
+from checks.deliveries.vendor import File, Row, Vendor
+from checks.tables.sequence import ViolationError
+from harness.cloud import Cloud
+
+MAX_REFRESH_COUNT = 8
+
+
+def parse_keys(error: str, pattern: str) -> list[str]:
+    """Returns the keys that `error` lists in place of the `KEYS` in `pattern`."""
+    match = re.search(pattern.replace("KEYS", "((?:`[^`]+`(?:, )?)+)"), error)
+    return re.findall("`(.*?)`", match[1]) if match else []
+
+
+class Operator:
+    def __init__(self, cloud: Cloud, vendor: Vendor, random: Random) -> None:
+        self.cloud, self.vendor, self.random = cloud, vendor, random
+        self.partition_column = "date" if vendor.has_date_column else "ts"
+        self.promoted_rows: set[Row] = set()
+        self.counts: Counter[tuple[str, str]] = Counter()
+        self.log: list[str] = []
+
+    def run_command(self, operation: str, *arguments: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        process = self.cloud.run_command(*arguments, check=False)
+        self.counts[operation, "refused" if process.returncode else "succeeded"] += 1
+        if operation != "query":
+            self.log.append(f"  {' '.join(arguments)}: exit code {process.returncode}: {process.stderr.strip()}")
+        if process.returncode and check:
+            raise ViolationError(f"{arguments} failed: {process.stderr}")
+        return process
+
+    def query_rows(self) -> list[Row]:
+        output = self.run_command("query", "query", "SELECT id, ts::DATE, exchange, price::BIGINT FROM t").stdout
+        lines = list(csv.reader(io.StringIO(output)))[1:]
+        return sorted(Row(int(id), date.fromisoformat(day), name, int(price)) for id, day, name, price in lines)
+
+    def delete_day(self, day: date, exchange: str | None = None) -> None:
+        sql = f"DELETE FROM t WHERE ts::DATE = '{day}'" + (f" AND exchange = '{exchange}'" if exchange else "")
+        if self.partition_column == "date":
+            sql = sql.replace("ts::DATE", "date")
+        process = self.run_command("delete", "query", sql, check=False)
+        if process.returncode and exchange and "needs its sources" in process.stderr:
+            self.delete_day(day)
+        elif process.returncode:
+            raise ViolationError(f"`{sql}` failed")
+        else:
+            self.promoted_rows -= {
+                row for row in self.promoted_rows if row.day == day and exchange in (None, row.exchange)
+            }
+
+    def delete_rows(self, ids: set[int]) -> None:
+        self.run_command("delete", "query", f"DELETE FROM t WHERE id IN ({', '.join(map(str, sorted(ids)))})")
+        self.promoted_rows = {row for row in self.promoted_rows if row.id not in ids}
+
+    def is_needed(self, key: str) -> bool:
+        """Returns true if `key` is that of a valid file with a row that is not promoted."""
+        file = self.vendor.files.get(key)
+        return file is not None and not self.promoted_rows.issuperset(self.vendor.list_true_rows([file]))
+
+    def decide_new_files(self, files: list[File], copied_keys: frozenset[str], decisions: dict[str, str]) -> None:
+        """Skips copies, deletes the promoted rows that corrections replace, and accepts the other files."""
+        valid_rows = {row for key, file in self.vendor.files.items() if not self.is_needed(key) for row in file.rows}
+        days = {file.day for file in files}
+        outdated_rows = {row for row in self.promoted_rows - valid_rows if row.day in days}
+        if outdated_rows:
+            is_whole_day = self.random.random() < 0.5
+            for day, exchange in sorted({(row.day, "" if is_whole_day else row.exchange) for row in outdated_rows}):
+                self.delete_day(day, exchange or None)
+            decisions.clear()
+        for key in map(self.vendor.get_key, files):
+            if key in copied_keys or not self.is_needed(key):
+                decisions[key] = "--retire"
+            else:
+                decisions[self.random.choice([key, key.rpartition("/")[0] + "/"])] = "--accept"
+
+    def refresh_table(self, copied_keys: frozenset[str] = frozenset()) -> bool:
+        """The vendor has announced `copied_keys` as copies of earlier files. Returns true if a decision was needed."""
+        decisions, options = dict[str, str](), list[str]()
+        for attempt_index in range(MAX_REFRESH_COUNT):
+            arguments = [*options, *(f"{option}={key}" for key, option in decisions.items())]
+            process = self.run_command("refresh", "table", "refresh", "t", *arguments, check=False)
+            if process.returncode == 0:
+                if "--accept" in decisions.values() and self.vendor.cancelled_ids:
+                    self.delete_rows(self.vendor.cancelled_ids)
+                return attempt_index > 0
+            if keys := parse_keys(process.stderr, "the new files KEYS may repeat rows"):
+                self.counts["decision about new files", "succeeded"] += 1
+                # Without `--missing-files drop`, an operator who overlooks this sentence gets another error.
+                if "does not keep the rows of" in process.stderr and (options or self.random.random() < 0.5):
+                    copied_keys = frozenset()
+                self.decide_new_files([self.vendor.files[key] for key in keys], copied_keys, decisions)
+            elif keys := parse_keys(process.stderr, "the retired files KEYS may belong with"):
+                self.counts["decision about retired files", "succeeded"] += 1
+                decisions |= {key: "--accept" if self.is_needed(key) else "--retire" for key in keys}
+            elif keys := parse_keys(process.stderr, "`--retire` skips KEYS, and this refresh removes"):
+                self.counts["decision about removed rows", "succeeded"] += 1
+                needed_keys = list(filter(self.is_needed, keys))
+                decisions |= dict.fromkeys(needed_keys, "--accept")
+                options = options if needed_keys else ["--missing-files=drop"]
+            elif "sorted are missing" in process.stderr:
+                self.counts["decision about missing files", "succeeded"] += 1
+                options = ["--missing-files=drop"]
+            else:
+                raise ViolationError("the manual has no remedy for this error")
+        raise ViolationError(f"the refresh still fails after attempt_count={MAX_REFRESH_COUNT}")
+
+    def optimize_table(self) -> None:
+        order = ["--partition-by", self.partition_column, "--sort-by", "exchange,ts"]
+        self.run_command("optimize", "table", "optimize", "t", *order)
+
+    def promote_day(self, day: date, is_delivery_complete: bool) -> bool:
+        """Returns false if the promotion must wait for the rest of a delivery."""
+        arguments = ["table", "promote", "t", "--partition", f"{self.partition_column}={day}"]
+        process = self.run_command("promote", *arguments, check=False)
+        if keys := parse_keys(process.stderr, "the files KEYS may be several deliveries"):
+            if not is_delivery_complete:
+                return False
+            self.run_command("promote", *arguments, *(f"--accept={key}" for key in keys))
+        elif process.returncode:
+            raise ViolationError("the promotion failed")
+        self.promoted_rows.update(row for row in self.query_rows() if row.day == day)
+        return True

@@ -1,0 +1,121 @@
+"""A vendor's true rows for each day, and the files in which it delivers them."""
+
+import io
+from dataclasses import dataclass, replace
+from datetime import date, datetime, time, timedelta
+from random import Random
+from typing import NamedTuple
+
+import pyarrow as pa
+from pyarrow import parquet
+
+from harness.cloud import Cloud
+
+EXCHANGES = ["A", "B"]
+LAYOUTS = [
+    "{date}-{exchange}-{name}",
+    "{date}/{exchange}-{name}",
+    "date={date}/{exchange}-{name}",
+    "date={date}/exchange={exchange}/{name}",
+    "exchange={exchange}/date={date}/{name}",
+    "exchange={exchange}/{date}-{name}",
+]
+
+
+class Row(NamedTuple):
+    id: int
+    day: date
+    exchange: str
+    price: int
+
+
+@dataclass(frozen=True)
+class File:
+    name: str
+    hour: int
+    rows: tuple[Row, ...]
+    body: bytes = b""
+    previous: "File | None" = None
+    """The delivery that a correction has replaced."""
+
+    @property
+    def day(self) -> date:
+        return self.rows[0].day
+
+    @property
+    def exchange(self) -> str:
+        return self.rows[0].exchange
+
+
+class Vendor:
+    def __init__(self, cloud: Cloud, prefix: str, layout: str, random: Random) -> None:
+        self.client, self.bucket = cloud.create_client(), cloud.bucket
+        self.prefix, self.layout, self.random = prefix, layout, random
+        self.has_load_time = random.random() < 0.5
+        self.has_date_column = "date=" in layout or random.random() < 0.3
+        self.files: dict[str, File] = {}
+        """The valid files, by key, whether or not their objects still exist."""
+        self.cancelled_ids: set[int] = set()
+        self.last_day, self.last_number = date(2026, 1, 4), 0
+
+    def list_true_rows(self, files: list[File]) -> list[Row]:
+        return sorted(row for file in files for row in file.rows if row.id not in self.cancelled_ids)
+
+    def list_files(self, day: date) -> list[File]:
+        return [file for file in self.files.values() if file.day == day]
+
+    def create_number(self) -> int:
+        self.last_number += 1
+        return self.last_number
+
+    def get_key(self, file: File) -> str:
+        return f"{self.prefix}{self.layout.format(date=file.day, exchange=file.exchange, name=file.name)}.parquet"
+
+    def encode_file(self, file: File) -> File:
+        """Returns `file` with new bytes, and a new load time."""
+        start, number = datetime.combine(file.day, time(file.hour)), self.create_number()
+        columns = {
+            "id": pa.array([row.id for row in file.rows], pa.int64()),
+            "ts": pa.array([start + timedelta(minutes=10 * index) for index in range(len(file.rows))]),
+            "price": pa.array([row.price for row in file.rows], self.random.choice(["int32"] * 9 + ["float64"])),
+        }
+        if self.has_date_column and "date=" not in self.layout:
+            columns["date"] = pa.array([row.day for row in file.rows])
+        if "exchange=" not in self.layout:
+            columns["exchange"] = pa.array([row.exchange for row in file.rows])
+        if self.has_load_time:
+            columns["loaded_at"] = pa.array([datetime(2026, 3, 1) + timedelta(hours=number)] * len(file.rows))
+        body = io.BytesIO()
+        parquet.write_table(pa.table(columns, metadata={"delivery": str(number)}), body)
+        return replace(file, body=body.getvalue())
+
+    def create_file(self, day: date, exchange: str, hour: int) -> File:
+        rows = tuple(Row(self.create_number(), day, exchange, 100) for _ in range(self.random.randint(2, 4)))
+        return self.encode_file(File(f"part{self.create_number()}", hour, rows))
+
+    def rename_file(self, file: File) -> File:
+        return replace(file, name=f"{self.random.choice(['again', 'reissue'])}{self.create_number()}")
+
+    def correct_file(self, file: File) -> File:
+        """Changes a price, and may drop a row."""
+        rows = [file.rows[0]._replace(price=100 + self.create_number()), *file.rows[1:]]
+        if len(rows) > 2 and self.random.random() < 0.3:
+            rows.pop()
+        return self.encode_file(replace(file, rows=tuple(rows), previous=file))
+
+    def upload_file(self, file: File) -> None:
+        self.client.put_object(Bucket=self.bucket, Key=self.get_key(file), Body=file.body)
+        self.files[self.get_key(file)] = file
+
+    def delete_object(self, file: File) -> None:
+        self.client.delete_object(Bucket=self.bucket, Key=self.get_key(file))
+
+    def invalidate_file(self, file: File) -> None:
+        del self.files[self.get_key(file)]
+
+    def deliver_day(self) -> date:
+        self.last_day += timedelta(days=1)
+        for exchange in EXCHANGES:
+            for hour in (9, 13)[: self.random.randint(1, 2)]:
+                self.upload_file(self.create_file(self.last_day, exchange, hour))
+        return self.last_day

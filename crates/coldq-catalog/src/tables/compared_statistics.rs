@@ -1,0 +1,94 @@
+//! Loads the statistics by which a refresh or a promotion tells whether two files may have the same rows.
+
+use std::collections::HashMap;
+
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+
+use crate::tables::state::{FileStatistics, PendingDecisions, RefreshStatistics};
+use crate::tables::table_builder::CONCURRENT_FOOTER_COUNT;
+use crate::{
+    Catalog, CatalogError, ColumnStatistics, Containers, DataFile, FileIndex, FileLayout, PinnedObject, Result,
+    TableColumn, TableOrder, TableRecord, TableState, describe_row_groups, read_footer,
+};
+
+/// Returns one container. Its bounds are unknown if the file's types or directories do not fit `columns`.
+fn describe_file(key: &str, index: &FileIndex, columns: &[TableColumn]) -> Result<Containers> {
+    let layout = FileLayout::decode(&index.layout).ok();
+    if let Some(row_groups) = layout.and_then(|layout| describe_row_groups(key, index, &layout, columns).ok()) {
+        return Ok(row_groups.merge_all()?);
+    }
+    let columns = columns.iter().map(|column| ColumnStatistics::create_unknown(&column.data_type, 1)).collect();
+    Ok(Containers { row_counts: vec![index.get_row_count()], columns })
+}
+
+impl Catalog {
+    /// Reads the footers of `objects`, and describes those that are Parquet files with rows.
+    async fn read_statistics(
+        &self,
+        bucket: &str,
+        objects: Vec<&ObjectSummary>,
+        columns: Vec<TableColumn>,
+    ) -> Result<FileStatistics> {
+        let read_object = async |object: &ObjectSummary| {
+            let pinned = PinnedObject::new(bucket, object);
+            match read_footer(pinned.create_reader(self.store.as_ref()), None).await {
+                Ok((index, _)) if index.get_row_count() > 0 => {
+                    Ok(Some((object.key.clone(), describe_file(&object.key, &index, &columns)?)))
+                }
+                Ok(_) | Err(CatalogError::CorruptFile { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let reads = futures::stream::iter(objects.into_iter().map(read_object).collect_vec());
+        let files: Vec<_> = reads.buffer_unordered(CONCURRENT_FOOTER_COUNT).try_collect().await?;
+        let (keys, mut containers): (Vec<_>, Vec<_>) = files.into_iter().flatten().unzip();
+        containers.push(Containers::create_empty(columns.iter().map(|column| &column.data_type)));
+        let (containers, indices) = (Containers::concatenate(&containers)?, keys.into_iter().zip(0..).collect());
+        Ok(FileStatistics { columns, containers, indices })
+    }
+
+    /// Loads what `decisions` needs. `record` has the scan list of `next`, and `order` is the table's.
+    pub(super) async fn load_refresh_statistics(
+        &self,
+        decisions: &PendingDecisions<'_>,
+        previous_record: Option<&TableRecord>,
+        (record, next): (&TableRecord, &TableState),
+        order: &TableOrder,
+    ) -> Result<RefreshStatistics> {
+        let load_scan_list = async |record: Option<&TableRecord>| {
+            let Some(record) = record else { return Ok(FileStatistics::default()) };
+            let indices = record.columns.iter().positions(|column| column.has_remembered_range(order)).collect_vec();
+            Ok(self.load_files(record, &indices).await?.index_statistics())
+        };
+        let columns = record.columns.iter().filter(|column| column.has_remembered_range(order)).cloned().collect();
+        let (previous_scan_list, next_scan_list, ignored_files) = futures::try_join!(
+            load_scan_list(previous_record.filter(|_| decisions.needs_previous_statistics())),
+            load_scan_list(decisions.needs_next_statistics(next).then_some(record)),
+            self.read_statistics(&record.url.bucket, decisions.list_ignored_objects(), columns)
+        )?;
+        Ok(RefreshStatistics { previous_scan_list, next_scan_list, ignored_files })
+    }
+
+    /// Fails if two sources of one of the parts at `part_indices` look like two deliveries of the same rows, unless
+    /// `accepted_names` has one of them. `objects` is the listing of `url`, by key.
+    pub(super) async fn check_deliveries(
+        &self,
+        url: &ObjectLocation,
+        state: &TableState,
+        part_indices: &[usize],
+        objects: &HashMap<String, ObjectSummary>,
+        accepted_names: &[String],
+    ) -> Result<()> {
+        let groups = state.group_similar_sources(url, part_indices, accepted_names)?;
+        let find_readable_object = |file: &&DataFile| {
+            let object = objects.get(&file.key)?;
+            (object.etag == file.etag && object.storage_class != StorageClass::Archived).then_some(object)
+        };
+        let objects = groups.iter().flat_map(|group| &group.files).filter_map(find_readable_object).collect();
+        let is_compared = |column: &&TableColumn| groups.iter().any(|group| column.has_compared_range(group.order));
+        let columns = state.columns.iter().filter(is_compared).cloned().collect();
+        state.check_deliveries(&groups, &self.read_statistics(&url.bucket, objects, columns).await?)
+    }
+}

@@ -1,0 +1,245 @@
+//! Finds the files of a listing that have two readings, for which a refresh needs `--accept` or `--retire`:
+//!
+//! 1. A new file that has the key or the ETag of a remembered file, or overlaps one. It may repeat or replace its rows.
+//! 2. A retired file whose rows the table may lack, if the user accepts its directory or a file of its day. It may be an
+//!    unchanged file of the new delivery, or be superseded.
+//! 3. Such a file that overlaps a base file that disappears. It may now be the only copy of those rows.
+
+use std::collections::{HashMap, HashSet};
+
+use coldq_aws::{ObjectSummary, StorageClass};
+use itertools::Itertools;
+
+use super::overlap::{ColumnRange, ComparedFiles, OverlapRule};
+use super::remembered_files::Retirement;
+use super::{FileStatistics, TableState, iterate_keys};
+use crate::{CatalogError, Containers, DataFile, Result, TableOrder, TableSettings};
+
+/// A listed and retired file whose rows the table may lack.
+pub(super) struct SkippedFile<'a> {
+    pub object: &'a ObjectSummary,
+    /// If true, no ranges are stored for it.
+    pub is_ignored: bool,
+    /// True if this command's `--retire` names it.
+    pub is_confirmed: bool,
+    pub is_in_accepted_directory: bool,
+}
+
+/// What a planned refresh changes, as far as only statistics show whether it needs a decision.
+#[derive(Default)]
+pub(crate) struct PendingDecisions<'a> {
+    /// The new files that `--accept` does not name, and that replace no moved file.
+    pub(super) unconfirmed_keys: HashSet<&'a str>,
+    pub(super) accepted_keys: HashSet<&'a str>,
+    /// The base files with rows that neither move nor are overwritten by another base file.
+    pub(super) removed_keys: Vec<String>,
+    /// By key.
+    pub(super) skipped_files: HashMap<&'a str, SkippedFile<'a>>,
+    /// True if this command has `--missing-files drop`.
+    pub(super) may_remove_rows: bool,
+}
+
+/// Each has the columns that have a remembered range, or nothing if [`PendingDecisions`] does not need it.
+#[derive(Default)]
+pub(crate) struct RefreshStatistics {
+    pub previous_scan_list: FileStatistics,
+    pub next_scan_list: FileStatistics,
+    /// For the Parquet files among [`PendingDecisions::list_ignored_objects`].
+    pub ignored_files: FileStatistics,
+}
+
+impl<'a> PendingDecisions<'a> {
+    pub fn needs_previous_statistics(&self) -> bool {
+        !self.removed_keys.is_empty() && !self.skipped_files.is_empty()
+    }
+
+    pub fn needs_next_statistics(&self, next: &TableState) -> bool {
+        let has_new_files = !self.unconfirmed_keys.is_empty() || !self.accepted_keys.is_empty();
+        has_new_files && !next.remembered_files.is_empty()
+    }
+
+    /// Returns the objects whose footers [`Self::check_decisions`] needs.
+    pub fn list_ignored_objects(&self) -> Vec<&'a ObjectSummary> {
+        let is_compared = !self.removed_keys.is_empty() || !self.accepted_keys.is_empty();
+        let files = self.skipped_files.values().filter(|file| file.is_ignored && is_compared);
+        files.map(|file| file.object).filter(|object| object.storage_class != StorageClass::Archived).collect()
+    }
+
+    /// Fails if a file needs a decision. Otherwise makes the absent files of each accepted day need one if they return.
+    pub fn check_decisions(
+        &self,
+        previous: &TableState,
+        next: &mut TableState,
+        settings: &TableSettings,
+        statistics: &RefreshStatistics,
+    ) -> Result<()> {
+        let (order, columns) = (previous.get_order(settings), next.columns.clone());
+        let (row_rule, day_rule) = (OverlapRule::for_rows(&columns, &order), OverlapRule::for_days(&columns, &order));
+        let (mut accepted_files, mut removed_files) = Default::default();
+        let accepted_keys;
+        if self.needs_next_statistics(next) {
+            let find_repetitions = |keys| next.find_repetitions(keys, &row_rule, &statistics.next_scan_list);
+            let (files, retired_keys) = find_repetitions(&self.unconfirmed_keys)?;
+            if !files.is_empty() {
+                let old_keys: HashSet<&String> = previous.iterate_listed_files().map(|file| &file.key).collect();
+                let overwritten_keys = files.iter().map(|file| &file.key).filter(|key| old_keys.contains(key));
+                return Err(CatalogError::RetiredRowsReturned {
+                    removed_keys: self.removed_keys.iter().chain(overwritten_keys).cloned().collect(),
+                    added_keys: files.iter().map(|file| file.key.clone()).collect(),
+                    row_count: files.iter().map(|file| file.row_count).sum(),
+                    retired_keys,
+                    time_columns: row_rule.list_ambiguous_names(),
+                });
+            }
+            accepted_keys = find_repetitions(&self.accepted_keys)?.0.iter().map(|file| file.key.clone()).collect_vec();
+            accepted_files = statistics.next_scan_list.select_files(accepted_keys.iter().map(String::as_str))?;
+        }
+        if self.needs_previous_statistics() {
+            removed_files = previous.describe_base_files(&self.removed_keys, &statistics.previous_scan_list)?;
+        }
+
+        let find_related = |rule, files| self.find_skipped_files(next, rule, files, &statistics.ignored_files);
+        let (confirmed_files, unconfirmed_files): (Vec<_>, Vec<_>) =
+            find_related(&row_rule, &removed_files)?.into_iter().partition(|file| file.is_confirmed);
+        let named_files = self.skipped_files.values().filter(|file| file.is_in_accepted_directory);
+        let files = find_related(&day_rule, &accepted_files)?.into_iter().chain(named_files).chain(unconfirmed_files);
+        let undecided_keys = list_keys(files.filter(|file| !file.is_confirmed));
+        if !undecided_keys.is_empty() {
+            return Err(CatalogError::RetiredFilesUndecided(undecided_keys));
+        } else if !confirmed_files.is_empty() && !self.may_remove_rows {
+            return Err(CatalogError::RetirementRemovesRows(list_keys(confirmed_files.into_iter())));
+        }
+        self.forget_absent_files(next, &day_rule, &accepted_files, settings.has_deletions)
+    }
+
+    /// Returns the skipped files that overlap one of `files`.
+    fn find_skipped_files(
+        &self,
+        state: &TableState,
+        rule: &OverlapRule<'_>,
+        files: &ComparedFiles<'_>,
+        ignored_statistics: &FileStatistics,
+    ) -> Result<Vec<&SkippedFile<'a>>> {
+        let mut skipped_files = Vec::new();
+        let mut compare_files = |keys: &[&str], ranges: &[ColumnRange]| {
+            let indices = rule.find_overlap(keys, ranges, files)?.key_indices;
+            skipped_files.extend(indices.into_iter().map(|index| &self.skipped_files[keys[index]]));
+            Result::<()>::Ok(())
+        };
+        for group in state.remembered_files.iter().filter(|_| !files.keys.is_empty()) {
+            let group_files = group.files.iter().filter(|file| file.is_retired).filter_map(|file| {
+                self.skipped_files.get(file.key.as_str()).filter(|skipped| skipped.object.etag == file.etag)
+            });
+            let (read_keys, other_objects): (Vec<_>, Vec<_>) = group_files
+                .map(|skipped| skipped.object)
+                .partition(|object| ignored_statistics.indices.contains_key(&object.key));
+            for ObjectSummary { key, .. } in read_keys {
+                compare_files(
+                    &[key],
+                    &ignored_statistics.compute_column_ranges([key.as_str()].into_iter(), |_| true)?,
+                )?;
+            }
+            // Any other ignored object is no Parquet file.
+            let may_have_rows =
+                |object: &&ObjectSummary| !group.is_ignored || object.storage_class == StorageClass::Archived;
+            let keys = other_objects.into_iter().filter(may_have_rows).map(|object| object.key.as_str());
+            compare_files(&keys.collect_vec(), &group.ranges)?;
+        }
+        Ok(skipped_files)
+    }
+
+    /// The rest of an accepted delivery may still be on its way, and then must not be skipped. And a file that returns may
+    /// have been replaced by `accepted_files`.
+    fn forget_absent_files(
+        &self,
+        state: &mut TableState,
+        rule: &OverlapRule<'_>,
+        accepted_files: &ComparedFiles<'_>,
+        has_deletions: bool,
+    ) -> Result<()> {
+        if accepted_files.keys.is_empty() {
+            return Ok(());
+        }
+        let (retirements, mut absent_indices) = (state.classify_retired_files(has_deletions), Vec::new());
+        for (group_index, group) in state.remembered_files.iter().enumerate() {
+            let keys = group.files.iter().map(|file| file.key.as_str()).collect_vec();
+            for index in rule.find_overlap(&keys, &group.ranges, accepted_files)?.key_indices {
+                let file = &group.files[index];
+                let is_listed = self.skipped_files.get(keys[index]).is_some_and(|other| other.object.etag == file.etag);
+                if !is_listed && retirements.get(&file.get_version()) != Some(&Retirement::Promoted) {
+                    absent_indices.push((group_index, index));
+                }
+            }
+        }
+        for (group_index, index) in absent_indices {
+            let file = &mut state.remembered_files[group_index].files[index];
+            (file.is_retired, file.deleted_rows) = (false, None);
+        }
+        Ok(())
+    }
+}
+
+fn list_keys<'a>(files: impl Iterator<Item = &'a SkippedFile<'a>>) -> Vec<String> {
+    files.map(|file| &file.object.key).sorted().dedup().cloned().collect()
+}
+
+impl TableState {
+    /// A table that was converted from an earlier format has an order only in its parts.
+    pub(crate) fn get_order(&self, settings: &TableSettings) -> TableOrder {
+        let promoted_orders =
+            self.promoted_parts.iter().filter(|part| !part.file_keys.is_empty()).map(|part| &part.order);
+        let mut orders = promoted_orders.chain(self.parts.iter().map(|part| &part.order)).chain(&settings.order);
+        orders.next_back().cloned().unwrap_or_default()
+    }
+
+    /// Returns the base files with one of `keys` that have rows, and either the key or the ETag of a remembered file, or
+    /// overlap one. Also returns the keys of those remembered files.
+    fn find_repetitions(
+        &self,
+        keys: &HashSet<&str>,
+        rule: &OverlapRule<'_>,
+        statistics: &FileStatistics,
+    ) -> Result<(Vec<&DataFile>, Vec<String>)> {
+        let files = self.iterate_listed_files().filter(|file| file.row_count > 0 && keys.contains(&*file.key));
+        let by_key: HashMap<_, _> = self.iterate_remembered_files().map(|file| (&file.key, file)).collect();
+        let by_etag: HashMap<_, _> = self.iterate_remembered_files().map(|file| (&file.etag, file)).collect();
+        let (mut repeating_keys, mut remembered_keys, mut other_keys) = (HashSet::new(), Vec::new(), Vec::new());
+        for file in files.clone() {
+            match by_key.get(&file.key).or(by_etag.get(&file.etag)) {
+                Some(remembered) => {
+                    repeating_keys.insert(file.key.as_str());
+                    remembered_keys.push(remembered.key.as_str());
+                }
+                None => other_keys.push(file.key.as_str()),
+            }
+        }
+        let other_files = statistics.select_files(other_keys.into_iter())?;
+        for group in self.remembered_files.iter().filter(|group| !group.is_ignored) {
+            let keys = group.files.iter().map(|file| file.key.as_str()).collect_vec();
+            let overlap = rule.find_overlap(&keys, &group.ranges, &other_files)?;
+            repeating_keys.extend(overlap.file_indices.into_iter().map(|index| other_files.keys[index]));
+            remembered_keys.extend(overlap.key_indices.into_iter().map(|index| keys[index]));
+        }
+        let files = files.filter(|file| repeating_keys.contains(file.key.as_str())).collect();
+        Ok((files, remembered_keys.into_iter().sorted().dedup().map(str::to_owned).collect()))
+    }
+
+    /// `statistics` describes the scan list, so a source of a part gets the bounds of the whole part.
+    fn describe_base_files<'a>(&self, keys: &'a [String], statistics: &'a FileStatistics) -> Result<ComparedFiles<'a>> {
+        let (part_indices, mut part_containers) = (self.index_parts_by_source(), HashMap::new());
+        for index in keys.iter().filter_map(|key| part_indices.get(key.as_str())).unique() {
+            let files = statistics.select_files(iterate_keys(&self.parts[*index].files))?;
+            part_containers.insert(index, files.containers.merge_all()?);
+        }
+        let describe_file = |key: &String| match part_indices.get(key.as_str()) {
+            Some(index) => Ok(part_containers[index].clone()),
+            None => statistics.containers.take_containers(&[statistics.indices[key]]),
+        };
+        let containers: Vec<_> = keys.iter().map(describe_file).try_collect()?;
+        Ok(ComparedFiles {
+            keys: keys.iter().map(String::as_str).collect(),
+            columns: &statistics.columns,
+            containers: Containers::concatenate(&containers)?,
+        })
+    }
+}

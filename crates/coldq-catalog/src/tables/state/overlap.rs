@@ -1,0 +1,284 @@
+//! Decides from directories and column bounds whether two files may have the same rows, or rows of the same day.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Scalar};
+use arrow::compute::kernels::cmp::{lt, lt_eq};
+use arrow::compute::or_kleene;
+use arrow::datatypes::{DataType, Date32Type};
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::promotion::convert_to_partition_values;
+use super::remembered_files::list_directory_values;
+use crate::columns::conversion::cast_or_null;
+use crate::{ColumnStatistics, Containers, Result, TableColumn, TableOrder, decode_arrays, encode_arrays};
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct ColumnRange {
+    #[prost(string, tag = "1")]
+    name: String,
+    /// The minimum and the maximum, each an array of one value that is not null.
+    #[prost(bytes = "bytes", tag = "2")]
+    bounds: Bytes,
+    #[prost(bool, tag = "3")]
+    may_have_nulls: bool,
+}
+
+/// The statistics of some columns for each of some files.
+#[derive(Debug, Default)]
+pub(crate) struct FileStatistics {
+    pub columns: Vec<TableColumn>,
+    pub containers: Containers,
+    /// The index of each file's container, by key.
+    pub indices: HashMap<String, u32>,
+}
+
+/// Files in an order, each with one container of statistics.
+#[derive(Default)]
+pub(super) struct ComparedFiles<'a> {
+    pub keys: Vec<&'a str>,
+    pub columns: &'a [TableColumn],
+    pub containers: Containers,
+}
+
+/// The columns in which two files are compared. They overlap if they do in all of `required_columns`, and in one of
+/// `alternative_columns` that has values in both, if there is one.
+pub(super) struct OverlapRule<'a> {
+    required_columns: Vec<&'a TableColumn>,
+    alternative_columns: Vec<&'a TableColumn>,
+    /// If true, a timestamp stands for its UTC date.
+    compares_dates: bool,
+}
+
+/// The members of the two sides of a comparison that overlap some member of the other side.
+#[derive(Default)]
+pub(super) struct Overlap {
+    pub key_indices: Vec<usize>,
+    pub file_indices: Vec<usize>,
+}
+
+fn is_date_or_timestamp(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Date32 | DataType::Timestamp(..))
+}
+
+fn may_have_nulls(statistics: &ColumnStatistics, index: usize) -> bool {
+    statistics.null_counts.is_null(index) || statistics.null_counts.value(index) > 0
+}
+
+impl TableColumn {
+    fn is_named_in(&self, names: &[String]) -> bool {
+        names.iter().any(|name| name.eq_ignore_ascii_case(&self.name))
+    }
+
+    fn is_leading_sort_column(&self, order: &TableOrder) -> bool {
+        order.sort_columns.first().is_some_and(|name| name.eq_ignore_ascii_case(&self.name))
+    }
+
+    /// Returns true if a table remembers this column's range in the sources of a part with `order`.
+    pub(crate) fn has_remembered_range(&self, order: &TableOrder) -> bool {
+        self.is_partition
+            || is_date_or_timestamp(&self.data_type)
+            || self.is_named_in(&order.partition_columns)
+            || self.is_leading_sort_column(order)
+    }
+
+    /// Returns true if the sources of a part with `order` are compared in this column.
+    pub(crate) fn has_compared_range(&self, order: &TableOrder) -> bool {
+        self.has_remembered_range(order) || self.is_named_in(&order.sort_columns)
+    }
+}
+
+impl FileStatistics {
+    /// `other` has the same columns.
+    pub fn append_files(&mut self, other: Self) -> Result<()> {
+        let first_index = self.containers.get_container_count() as u32;
+        self.indices.extend(other.indices.into_iter().map(|(key, index)| (key, first_index + index)));
+        self.containers = Containers::concatenate(&[std::mem::take(&mut self.containers), other.containers])?;
+        Ok(())
+    }
+
+    pub(super) fn select_files<'a>(&'a self, keys: impl Iterator<Item = &'a str>) -> Result<ComparedFiles<'a>> {
+        let keys = keys.collect_vec();
+        let containers = self.containers.take_containers(&keys.iter().map(|&key| self.indices[key]).collect_vec())?;
+        Ok(ComparedFiles { keys, columns: &self.columns, containers })
+    }
+
+    /// Returns the known ranges of the files with `keys`, which are those of a part with `order`.
+    pub fn compute_ranges<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a str>,
+        order: &TableOrder,
+    ) -> Result<Vec<ColumnRange>> {
+        self.compute_column_ranges(keys, |column| column.has_remembered_range(order))
+    }
+
+    pub(super) fn compute_column_ranges<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a str>,
+        is_selected: impl Fn(&TableColumn) -> bool,
+    ) -> Result<Vec<ColumnRange>> {
+        let containers = self.containers.take_containers(&keys.map(|key| self.indices[key]).collect_vec())?;
+        let mut ranges = Vec::new();
+        for (column, merged) in self.columns.iter().zip(containers.merge_all()?.columns) {
+            if is_selected(column) && merged.minimums.is_valid(0) && merged.maximums.is_valid(0) {
+                let may_have_nulls = may_have_nulls(&merged, 0);
+                let bounds = encode_arrays(vec![merged.minimums, merged.maximums])?.into();
+                ranges.push(ColumnRange { name: column.name.clone(), bounds, may_have_nulls });
+            }
+        }
+        Ok(ranges)
+    }
+}
+
+impl ColumnRange {
+    /// Returns for each container in `statistics` true if none of its non-null values is in this range.
+    fn find_disjoint_containers(&self, statistics: &ColumnStatistics, compares_dates: bool) -> Result<Vec<bool>> {
+        let (bounds, new_type) = (decode_arrays(&self.bounds)?, statistics.minimums.data_type());
+        let types = [bounds[0].data_type(), new_type];
+        // Any other conversion may change the order of the values.
+        if types[0] != types[1]
+            && !types.into_iter().all(DataType::is_numeric)
+            && !types.into_iter().all(is_date_or_timestamp)
+        {
+            return Ok(vec![false; statistics.minimums.len()]);
+        }
+        let convert_values = |values: &ArrayRef| {
+            let values = cast_or_null(values, new_type)?;
+            if compares_dates { convert_to_partition_values(&values) } else { Ok(values) }
+        };
+        let convert_bound = |bound: &ArrayRef| convert_values(bound).map(Scalar::new);
+        let (minimums, maximums) = (convert_values(&statistics.minimums)?, convert_values(&statistics.maximums)?);
+        let is_before = lt(&maximums, &convert_bound(&bounds[0])?)?;
+        let is_after = match bounds[1].as_primitive_opt::<Date32Type>() {
+            // A date overlaps every timestamp of its day.
+            Some(date) => {
+                let next_date: ArrayRef = Arc::new(date.unary_opt::<_, Date32Type>(|day| day.checked_add(1)));
+                lt_eq(&convert_bound(&next_date)?, &minimums)?
+            }
+            None => lt(&convert_bound(&bounds[1])?, &minimums)?,
+        };
+        Ok(or_kleene(&is_before, &is_after)?.iter().map(|is_disjoint| is_disjoint == Some(true)).collect())
+    }
+}
+
+fn find_range<'a>(ranges: &'a [ColumnRange], column: &TableColumn) -> Option<&'a ColumnRange> {
+    ranges.iter().find(|range| range.name.eq_ignore_ascii_case(&column.name))
+}
+
+impl ComparedFiles<'_> {
+    fn find_statistics(&self, column: &TableColumn) -> Option<&ColumnStatistics> {
+        let index = self.columns.iter().position(|other| other.name.eq_ignore_ascii_case(&column.name))?;
+        Some(&self.containers.columns[index])
+    }
+}
+
+impl<'a> OverlapRule<'a> {
+    /// For files that may have the same rows. Any timestamp may be the time of a delivery, which the next delivery of the
+    /// same rows changes. So only one that the directories or `order` use can show by itself that two files differ.
+    pub fn for_rows(columns: &'a [TableColumn], order: &TableOrder) -> Self {
+        let is_required = |column: &&TableColumn| {
+            column.is_partition
+                || column.is_named_in(&order.partition_columns)
+                || is_date_or_timestamp(&column.data_type) && column.is_named_in(&order.sort_columns)
+        };
+        let (mut required_columns, mut alternative_columns): (Vec<_>, Vec<_>) = columns.iter().partition(is_required);
+        let has_required_time = required_columns.iter().any(|column| is_date_or_timestamp(&column.data_type));
+        alternative_columns.retain(|column| !has_required_time && is_date_or_timestamp(&column.data_type));
+        if required_columns.is_empty() && alternative_columns.is_empty() {
+            required_columns.extend(columns.iter().filter(|column| column.is_leading_sort_column(order)));
+        }
+        Self { required_columns, alternative_columns, compares_dates: false }
+    }
+
+    /// For files that may have rows of the same day, at any time of it and in any other partition, such as an exchange.
+    pub fn for_days(columns: &'a [TableColumn], order: &TableOrder) -> Self {
+        let mut rule = Self { compares_dates: true, ..Self::for_rows(columns, order) };
+        let has_time = |column: &&TableColumn| is_date_or_timestamp(&column.data_type);
+        if rule.required_columns.iter().chain(&rule.alternative_columns).any(has_time) {
+            rule.required_columns.retain(has_time);
+        }
+        rule
+    }
+
+    /// For files that may have only the same rows, which then overlap in every sort column too.
+    pub fn for_deliveries(columns: &'a [TableColumn], order: &TableOrder) -> Self {
+        let mut rule = Self::for_rows(columns, order);
+        rule.required_columns.extend(columns.iter().filter(|column| column.is_named_in(&order.sort_columns)));
+        rule
+    }
+
+    /// Returns the names of the columns of which a stored order would choose one.
+    pub fn list_ambiguous_names(&self) -> Vec<String> {
+        let columns = self.alternative_columns.iter().filter(|_| self.alternative_columns.len() > 1);
+        columns.map(|column| column.name.clone()).collect()
+    }
+
+    /// Returns the indices of those `files` that overlap `ranges`.
+    fn compare_ranges(&self, ranges: &[ColumnRange], files: &ComparedFiles<'_>) -> Result<Vec<usize>> {
+        let find_both = |column: &&TableColumn| find_range(ranges, column).zip(files.find_statistics(column));
+        let mut indices = (0..files.keys.len()).collect_vec();
+        for (range, statistics) in self.required_columns.iter().filter_map(find_both) {
+            let is_disjoint = range.find_disjoint_containers(statistics, self.compares_dates)?;
+            indices.retain(|&index| !is_disjoint[index] || range.may_have_nulls && may_have_nulls(statistics, index));
+        }
+        // Each is `None` until a column has values on both sides.
+        let mut has_overlap = vec![None; files.keys.len()];
+        for (range, statistics) in self.alternative_columns.iter().filter_map(find_both) {
+            let is_disjoint = range.find_disjoint_containers(statistics, self.compares_dates)?;
+            let has_values = |index: usize| {
+                statistics.null_counts.is_null(index)
+                    || statistics.null_counts.value(index) < files.containers.row_counts[index]
+            };
+            for &index in indices.iter().filter(|&&index| has_values(index)) {
+                has_overlap[index] = has_overlap[index].max(Some(!is_disjoint[index]));
+            }
+        }
+        indices.retain(|&index| has_overlap[index] != Some(false));
+        Ok(indices)
+    }
+
+    /// Returns the partition columns, in which one that is now text has its type in `ranges`. Otherwise `day=01`, which
+    /// makes its column text, would differ from `day=1`.
+    fn list_directory_columns(&self, ranges: &[ColumnRange]) -> Result<Vec<TableColumn>> {
+        let is_compared = |column: &&&TableColumn| {
+            column.is_partition && !(self.compares_dates && matches!(column.data_type, DataType::Timestamp(..)))
+        };
+        let mut columns = self.required_columns.iter().filter(is_compared).map(|&column| column.clone()).collect_vec();
+        for column in columns.iter_mut().filter(|column| column.data_type.is_string()) {
+            if let Some(range) = find_range(ranges, column) {
+                column.data_type = decode_arrays(&range.bounds)?[0].data_type().clone();
+            }
+        }
+        Ok(columns)
+    }
+
+    /// Compares `files` with the files at `keys`, whose values are in `ranges`. The directories in each key narrow those.
+    pub fn find_overlap(&self, keys: &[&str], ranges: &[ColumnRange], files: &ComparedFiles<'_>) -> Result<Overlap> {
+        let mut overlap = Overlap::default();
+        if keys.is_empty() || files.keys.is_empty() {
+            return Ok(overlap);
+        }
+        let file_indices = self.compare_ranges(ranges, files)?;
+        if file_indices.is_empty() {
+            return Ok(overlap);
+        }
+        let columns = self.list_directory_columns(ranges)?;
+        let key_groups = (0..keys.len()).into_group_map_by(|&index| list_directory_values(&columns, keys[index]));
+        let file_groups =
+            file_indices.into_iter().into_group_map_by(|&index| list_directory_values(&columns, files.keys[index]));
+        let may_be_equal = |left: &[Option<String>], right: &[Option<String>]| {
+            left.iter().zip(right).all(|(left, right)| left.is_none() || right.is_none() || left == right)
+        };
+        for (indices, groups, other_groups) in [
+            (&mut overlap.key_indices, &key_groups, &file_groups),
+            (&mut overlap.file_indices, &file_groups, &key_groups),
+        ] {
+            let groups =
+                groups.iter().filter(|(values, _)| other_groups.keys().any(|other| may_be_equal(values, other)));
+            indices.extend(groups.flat_map(|(_, indices)| indices));
+        }
+        Ok(overlap)
+    }
+}

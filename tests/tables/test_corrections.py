@@ -1,0 +1,198 @@
+"""The remedies of docs/sorting.md for files that are delivered again give the table the vendor's rows."""
+
+from datetime import date, datetime
+
+import pytest
+
+from tests.support.optimized_tables import Table
+
+DAY = "date=2026-01-05"
+
+
+@pytest.fixture
+def table(cloud):
+    return Table(cloud)
+
+
+def put_rows(table, name, ids, hour=9, day=5, **columns):
+    times = [datetime(2026, 1, day, hour, minute) for minute in range(len(ids))]
+    table.put_file(name, id=ids, ts=times, **{column: [value] * len(ids) for column, value in columns.items()})
+
+
+def read_ids(table):
+    return [int(value) for value in table.run_sql("SELECT id FROM t ORDER BY id")]
+
+
+def promote_all(table, partition_column="date"):
+    table.optimize_files("--partition-by", partition_column, "--sort-by", "ts")
+    table.promote_parts("--all")
+
+
+def name_files(table, option, *names):
+    return [f"{option}={table.url}/{name}" for name in names]
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+@pytest.mark.parametrize(
+    ("corrected", "unchanged", "other_day"),
+    [
+        (f"{DAY}/a", f"{DAY}/b", "date=2026-01-06/a"),
+        (f"exchange=X/{DAY}/a", f"exchange=Y/{DAY}/a", "exchange=X/date=2026-01-06/a"),
+        ("05-a", "05-b", "06-a"),
+    ],
+)
+def test_unchanged_file_of_a_corrected_day_needs_a_decision(table, is_promoted, corrected, unchanged, other_day):
+    put_rows(table, corrected, [1, 2])
+    put_rows(table, unchanged, [3], hour=15)
+    put_rows(table, other_day, [4], day=6)
+    table.add_files()
+    if is_promoted:
+        promote_all(table, "ts")
+    put_rows(table, corrected, [5, 2])
+    table.run_sql("DELETE FROM t WHERE ts < '2026-01-06'")
+    directory = name_files(table, "--accept", corrected[: corrected.rfind("/") + 1])
+    for options in (directory, name_files(table, "--accept", corrected)):
+        table.assert_refresh_fails(f"retired files `{table.prefix}/{unchanged}` may belong", "t", *options)
+    process = table.refresh_files(*directory, *name_files(table, "--accept", unchanged))
+    assert "added 3 rows, and removed 0 rows" in process.stderr
+    assert read_ids(table) == [2, 3, 4, 5]
+
+
+def test_superseded_files_stay_retired_by_their_directory(table):
+    put_rows(table, f"{DAY}/a", [1])
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    put_rows(table, f"{DAY}/v2", [2])
+    table.refresh_files(*name_files(table, "--accept", f"{DAY}/"), *name_files(table, "--retire", f"{DAY}/"))
+    table.refresh_files()
+    assert read_ids(table) == [2]
+
+
+def test_unchanged_file_that_arrives_after_the_accepted_one_is_not_skipped(table):
+    put_rows(table, f"{DAY}/a", [1])
+    put_rows(table, f"{DAY}/b", [2], hour=15)
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    table.delete_file(f"{DAY}/b")
+    put_rows(table, f"{DAY}/a", [3])
+    table.refresh_files(*name_files(table, "--accept", f"{DAY}/"))
+    put_rows(table, f"{DAY}/b", [2], hour=15)
+    table.assert_refresh_fails("/b` may repeat rows")
+
+
+@pytest.mark.parametrize("promotes_correction", [False, True])
+def test_reverted_correction_needs_a_decision(table, promotes_correction):
+    put_rows(table, f"{DAY}/a", [1])
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    put_rows(table, f"{DAY}/a", [2])
+    accept = name_files(table, "--accept", f"{DAY}/")
+    table.refresh_files(*accept)
+    if promotes_correction:
+        promote_all(table)
+    put_rows(table, f"{DAY}/a", [1])
+    table.assert_refresh_fails("may repeat rows")
+    if promotes_correction:
+        table.run_sql("DELETE FROM t")
+    table.refresh_files(*accept)
+    assert read_ids(table) == [1]
+
+
+@pytest.mark.parametrize("is_sorted", [False, True])
+@pytest.mark.parametrize("first_step", [None, "upload", "delete"])
+def test_moved_file_keeps_its_deleted_rows_out(table, is_sorted, first_step):
+    put_rows(table, f"{DAY}/a", [1, 2, 3])
+    put_rows(table, "date=2026-01-06/a", [4], day=6)
+    table.add_files("--missing-files", "drop" if first_step else "fail")
+    table.run_sql("DELETE FROM t WHERE id = 2")
+    if is_sorted:
+        table.optimize_files("--partition-by", "date", "--sort-by", "ts")
+    if first_step == "upload":
+        put_rows(table, f"{DAY}/b", [1, 2, 3])
+        table.refresh_files(*name_files(table, "--retire", f"{DAY}/b"))
+    table.delete_file(f"{DAY}/a")
+    if first_step == "delete":
+        table.refresh_files()
+    put_rows(table, f"{DAY}/b", [1, 2, 3])
+    if first_step == "upload":
+        table.assert_refresh_fails("/b` may belong")
+        table.refresh_files(*name_files(table, "--accept", f"{DAY}/b"))
+    table.refresh_files()
+    assert read_ids(table) == [1, 3, 4]
+    table.run_sql("DELETE FROM t WHERE id < 4")
+    table.refresh_files()
+    assert read_ids(table) == [4]
+
+
+@pytest.mark.parametrize("name", ["a", "b"])
+def test_retiring_the_only_copy_of_rows_needs_confirmation(table, name):
+    put_rows(table, f"{DAY}/a", [1, 2])
+    put_rows(table, "date=2026-01-06/a", [3], day=6)
+    table.add_files("--missing-files", "drop")
+    table.run_sql("DELETE FROM t WHERE id = 2")
+    table.delete_file(f"{DAY}/a")
+    put_rows(table, f"{DAY}/{name}", [1, 2], note="rewritten")
+    table.assert_refresh_fails(f"does not keep the rows of `{table.prefix}/{DAY}/a`")
+    retire = name_files(table, "--retire", f"{DAY}/{name}")
+    table.assert_refresh_fails("confirm their removal", "t", *retire)
+    assert "added 0 rows, and removed 1 row" in table.refresh_files(*retire, "--missing-files", "drop").stderr
+
+
+def test_removal_of_another_day_needs_no_decision_about_skipped_files(table):
+    put_rows(table, "05", [1])
+    put_rows(table, "06", [2], day=6)
+    table.add_files()
+    put_rows(table, "06-copy", [2], day=6)
+    table.client.put_object(Bucket=table.cloud.bucket, Key=f"{table.prefix}/bad.parquet", Body=b"truncated")
+    table.refresh_files(*name_files(table, "--retire", "06-copy", "bad.parquet"))
+    table.delete_file("05")
+    table.refresh_files()
+    assert read_ids(table) == [2]
+
+
+@pytest.mark.parametrize("directory", ["", "date=2026-01-0{}/", "exchange=X/"])
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_load_time_does_not_hide_a_second_delivery(table, directory, is_promoted):
+    put_rows(table, directory.format(5) + "a", [1, 2], loaded_at=datetime(2026, 1, 6))
+    table.add_files()
+    if is_promoted:
+        promote_all(table, "ts")
+    else:
+        table.run_sql("DELETE FROM t WHERE id = 1")
+    put_rows(table, directory.format(6) + "b", [3], day=6, loaded_at=datetime(2026, 1, 7))
+    table.refresh_files()
+    put_rows(table, directory.format(5) + "c", [1, 2], loaded_at=datetime(2026, 1, 9))
+    table.assert_refresh_fails("c` may repeat rows")
+
+
+def test_stored_order_says_which_column_tells_files_apart(table):
+    put_rows(table, "a", [1, 2], expiry=date(2026, 3, 20))
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    put_rows(table, "b", [3], day=6, expiry=date(2026, 3, 20))
+    table.assert_refresh_fails("An overlap in any of `ts`, `expiry` counts")
+    table.optimize_files("--sort-by", "ts")
+    table.refresh_files()
+    assert read_ids(table) == [2, 3]
+
+
+def test_table_without_dates_is_compared_in_its_first_sort_column(table):
+    table.put_file("a", id=[1, 2, 3])
+    table.add_files()
+    table.optimize_files("--sort-by", "id")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file("b", id=[4])
+    table.refresh_files()
+    table.put_file("c", id=[2, 1])
+    table.assert_refresh_fails("c` may repeat rows")
+
+
+def test_promotion_of_two_deliveries_needs_confirmation(table):
+    put_rows(table, f"{DAY}/a", [1, 2])
+    put_rows(table, f"{DAY}/b", [1, 2], note="again")
+    put_rows(table, f"{DAY}/c", [3, 4], hour=15)
+    table.add_files()
+    table.optimize_files("--partition-by", "date", "--sort-by", "ts")
+    process = table.promote_parts("--all", check=False)
+    assert process.returncode == 1 and f"files `{table.prefix}/{DAY}/a`, `{table.prefix}/{DAY}/b` may" in process.stderr
+    assert "promoted 1 part" in table.promote_parts("--all", *name_files(table, "--accept", f"{DAY}/b")).stderr
