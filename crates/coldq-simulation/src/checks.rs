@@ -1,14 +1,39 @@
-//! What must hold after every simulated query.
+//! What must hold during and after every simulated query.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use coldq_protocol::{Outcome, QueryId, encode_record};
 use futures::TryStreamExt;
+use tokio::time::{Instant, sleep};
 
 use crate::executor::convert_to_rows;
 use crate::{Workload, World};
+
+/// Covers the detection of a lost worker, and then the expiry of the claims of its task.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(40);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The liveness invariant: while any worker runs, some task is computed. Returns only if it is violated, as when a
+/// heartbeat protects a task that no worker runs. A crash or a pause restarts the measurement.
+pub async fn check_liveness(world: &World) -> anyhow::Error {
+    let (mut previous_counts, mut active_at) = (None, Instant::now());
+    loop {
+        sleep(STALL_CHECK_INTERVAL).await;
+        let state = world.lock_state();
+        let (counters, worker_count) = (&state.counters, state.counters.running_worker_count);
+        let counts = Some((counters.usage.cpu_seconds, counters.attempt_count, counters.crash_count));
+        if std::mem::replace(&mut previous_counts, counts) != counts || worker_count == 0 {
+            active_at = Instant::now();
+        }
+        if active_at.max(state.pause_end_time).elapsed() > MAX_STALL_DURATION {
+            let start_time = active_at - world.started_at;
+            return anyhow!("deadlock: no task was computed after {start_time:?}, with worker_count={worker_count}");
+        }
+    }
+}
 
 /// Checks, from a new client, that `outcome` is the stored one and that its result is right.
 pub async fn check_result(world: &Arc<World>, workload: &Workload, query_id: QueryId, outcome: &Outcome) -> Result<()> {

@@ -267,6 +267,40 @@ impl GraphBuilder {
         builder.build_workload()
     }
 
+    /// Draws a chain of elastic stages of growing width, so that each phase launches further workers.
+    pub fn build_phased_workload(seed: u64) -> Workload {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut builder = Self {
+            cpu_seconds: rng.random_range(0.2..1.5),
+            duration_spread: rng.random_range(0.0..0.9),
+            size_error_exponent: rng.random_range(0..2),
+            cost_model: CostModel { max_task_count: rng.random_range(18..34), ..CostModel::DEFAULT },
+            ..Self::default()
+        };
+        let mut task_count = rng.random_range(4..14);
+        builder.add_scan(task_count, 40);
+        for _ in 0..rng.random_range(2..4) {
+            task_count += rng.random_range(0..14);
+            builder.add_elastic_exchange(task_count);
+        }
+        builder.add_direct_exchange(1);
+        builder.build_workload()
+    }
+
+    /// Draws independent scans of `task_count` tasks that wait for one broadcast. Each has its own workers.
+    pub fn build_branched_workload(seed: u64, task_count: u32) -> Workload {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut builder = Self { cpu_seconds: rng.random_range(0.1..3.0), ..Self::default() };
+        let token_stage_index = builder.add_token_stage(task_count);
+        builder.cpu_seconds = rng.random_range(0.1..1.0);
+        for _ in 0..rng.random_range(5..12) {
+            builder.add_scan(task_count, 4);
+            builder.add_broadcast_input(token_stage_index, InputRole::Tokens);
+        }
+        builder.add_direct_exchange(1);
+        builder.build_workload()
+    }
+
     fn add_random_consumer(&mut self, task_count: u32, rng: &mut SmallRng) {
         let (producer_index, is_only_output) = (self.open_outputs[0].0, self.open_outputs.len() == 1);
         let has_one_producer = self.open_outputs.iter().all(|&(index, _)| index == producer_index);

@@ -19,6 +19,8 @@ use crate::machine::Outage;
 use crate::process::Process;
 use crate::{InjectedBug, WorkerRecord, World};
 
+const COORDINATOR_COUNT: u64 = 3;
+
 #[derive(Deserialize)]
 struct PayloadView<T> {
     content: T,
@@ -44,6 +46,7 @@ struct Call {
     function_name: String,
     payload: Bytes,
     client_seed: u64,
+    is_event: bool,
     is_duplicate: bool,
     called_at: Instant,
     refusal_count: u32,
@@ -94,6 +97,7 @@ impl FunctionInvoker for Process {
             function_name: function_name.to_owned(),
             payload,
             client_seed: self.client_seed,
+            is_event,
             is_duplicate: false,
             called_at: Instant::now(),
             refusal_count: 0,
@@ -143,6 +147,15 @@ impl World {
 }
 
 impl Call {
+    /// See [`crate::Faults::refused_worker_mask`].
+    fn is_worker_refused(&self, mask: u64) -> bool {
+        mask != 0
+            && serde_json::from_slice::<PayloadView<WorkerName>>(&self.payload).is_ok_and(|PayloadView { content }| {
+                let is_masked = (mask >> (content.worker_index % 64)) & 1 == 1;
+                content.role == "Worker" && content.worker_index >= COORDINATOR_COUNT && is_masked
+            })
+    }
+
     /// Takes a concurrency slot and a new environment, if the limits allow it.
     fn admit_worker(&self) -> bool {
         let (profile, state, now) = (&self.world.profile.launcher, &mut *self.world.lock_state(), Instant::now());
@@ -151,6 +164,7 @@ impl Call {
         }
         let is_admitted = state.counters.running_worker_count < profile.account_concurrency
             && !state.saturated_functions.contains(&self.function_name)
+            && (self.is_event || !self.is_worker_refused(state.faults.refused_worker_mask))
             && profile.scaling.as_ref().is_none_or(|limit| {
                 let bucket = state.rate_limits.entry((self.function_name.clone(), true));
                 bucket
@@ -245,7 +259,10 @@ impl Call {
             }
             is_paused = true;
             world.lock_state().counters.pause_count += 1;
-            sleep(world.draw_duration(faults.pause_min_seconds, faults.pause_max_seconds)).await;
+            let end_time = Instant::now() + world.draw_duration(faults.pause_min_seconds, faults.pause_max_seconds);
+            let latest_end_time = world.lock_state().pause_end_time.max(end_time);
+            world.lock_state().pause_end_time = latest_end_time;
+            tokio::time::sleep_until(end_time).await;
             invocation.await
         };
         let wait_for_kill = async {

@@ -20,7 +20,7 @@ mod store;
 mod world;
 
 pub use bugs::InjectedBug;
-pub use checks::{check_result, check_store_after_gc};
+pub use checks::{check_liveness, check_result, check_store_after_gc};
 pub use executor::TaskFailure;
 pub use graphs::{GraphBuilder, Shape, Workload};
 pub use machine::NetworkCosts;
@@ -28,6 +28,7 @@ pub use measurement::{Measurement, measure_query};
 pub use scaled::{Division, QueryModel, ScaledWorkload, StageModel};
 pub use scenarios::{Cluster, QueryRun, Scenario, ScenarioRun, StageEnds, Traffic, list_scenarios};
 pub use schedule::{
-    ScheduleSummary, run_schedule, run_schedule_in_waves, run_schedule_with_policy, run_seeds, run_seeds_on_threads,
+    ScheduleSummary, run_schedule, run_schedule_in_waves, run_schedule_with_policy, run_schedule_with_refusals,
+    run_seeds, run_seeds_on_threads,
 };
 pub use world::{Counters, Faults, WorkerRecord, World, run_simulation};

@@ -12,7 +12,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Counters, GraphBuilder, InjectedBug, Workload, World, check_result, check_store_after_gc, run_simulation};
+use crate::{
+    Counters, GraphBuilder, InjectedBug, Workload, World, check_liveness, check_result, check_store_after_gc,
+    run_simulation,
+};
 
 /// No schedule may need longer. It allows for several pauses of 30 s in a row.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -27,6 +30,13 @@ enum ClientBehavior {
     Cancels,
     /// Sets a timeout that the query may not meet.
     SetsShortTimeout,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum ScheduleKind {
+    Plain,
+    Waves,
+    Refusals,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -63,29 +73,53 @@ pub fn run_schedule_with_policy(
     injected_bug: Option<InjectedBug>,
     policy: &Policy,
 ) -> Result<ScheduleSummary> {
-    run_limited_schedule(seed, injected_bug, policy, None)
+    run_limited_schedule(seed, injected_bug, policy, ScheduleKind::Plain)
 }
 
 /// Like [`run_schedule_with_policy`], with wider stages and a concurrency limit that most of them exceed.
 pub fn run_schedule_in_waves(seed: u64, policy: &Policy) -> Result<ScheduleSummary> {
-    run_limited_schedule(seed, None, policy, Some(1 + seed as u32 % 16))
-        .context("in waves (add `--waves` to replay it)")
+    run_limited_schedule(seed, None, policy, ScheduleKind::Waves).context("in waves (add `--waves` to replay it)")
+}
+
+/// Like [`run_schedule`], with phases that are launched as one wave, and of which the launcher refuses some workers. The
+/// `throttled` key is stored late, so the processes disagree about which phases have waves.
+pub fn run_schedule_with_refusals(seed: u64) -> Result<ScheduleSummary> {
+    run_limited_schedule(seed, None, &Policy::default(), ScheduleKind::Refusals)
+        .context("with refusals (add `--refusals` to replay it)")
+}
+
+fn draw_workload(kind: ScheduleKind, seed: u64, is_wide: bool, rng: &mut SmallRng) -> Workload {
+    let workload_seed = rng.random();
+    let build_random_workload =
+        |max_task_count| GraphBuilder::build_random_workload(workload_seed, if is_wide { 160 } else { max_task_count });
+    let (mut workload, max_running_task_count) = match (kind, seed as u32 % 16) {
+        (ScheduleKind::Plain, _) => (build_random_workload(9), None),
+        (ScheduleKind::Waves, index) => (build_random_workload(3 * (1 + index)), Some(1 + index)),
+        (ScheduleKind::Refusals, index @ 0..3) => {
+            (GraphBuilder::build_branched_workload(workload_seed, 1 + index), Some(1 + index))
+        }
+        (ScheduleKind::Refusals, 3..6) => (build_random_workload(30), None),
+        (ScheduleKind::Refusals, _) => (GraphBuilder::build_phased_workload(workload_seed), None),
+    };
+    workload.graph.max_running_task_count = max_running_task_count;
+    workload
 }
 
 fn run_limited_schedule(
     seed: u64,
     injected_bug: Option<InjectedBug>,
     policy: &Policy,
-    max_running_task_count: Option<u32>,
+    kind: ScheduleKind,
 ) -> Result<ScheduleSummary> {
     use ClientBehavior::{Cancels, Detaches, IsKilled, SetsShortTimeout, Waits};
     let rng = &mut SmallRng::seed_from_u64(seed);
-    let profile = draw_profile(rng)?;
+    let mut profile = draw_profile(rng)?;
+    if kind == ScheduleKind::Refusals && rng.random_bool(0.4) {
+        profile.launcher.account_concurrency = rng.random_range(4..30);
+    }
     // More than 93 workers make a launch tree of two levels, and more than 128 use running signals.
     let is_wide = profile.launcher.account_concurrency > 20 && rng.random_bool(0.01);
-    let max_task_count = if is_wide { 160 } else { max_running_task_count.map_or(9, |count| count * 3) };
-    let mut workload = GraphBuilder::build_random_workload(rng.random(), max_task_count);
-    workload.graph.max_running_task_count = max_running_task_count;
+    let workload = draw_workload(kind, seed, is_wide, rng);
     let behavior =
         [Waits, Waits, Waits, Waits, Detaches, IsKilled, IsKilled, Cancels, SetsShortTimeout][rng.random_range(0..9)];
     let description =
@@ -95,11 +129,18 @@ fn run_limited_schedule(
             faults.injected_bug = injected_bug;
             faults.conflict_probability = if rng.random() { 0.1 } else { 0.0 };
             faults.corruption_probability = if !is_wide && rng.random_bool(0.2) { 0.005 } else { 0.0 };
+            if kind == ScheduleKind::Refusals {
+                // Each further mask halves the fraction of the refused workers.
+                faults.refused_worker_mask =
+                    (0..rng.random_range(1..6)).fold(u64::MAX, |mask, _| mask & rng.random::<u64>());
+                faults.late_write = Some(("throttled", Duration::from_secs_f64(rng.random_range(0.0..6.0))));
+            }
         });
         let (query_id, outcome) = tokio::select! {
             biased;
             result = run_client(&world, &workload, behavior, policy) => result?,
             error = inject_client_faults(&world, behavior) => return Err(error),
+            error = check_liveness(&world) => return Err(error),
         };
         world.change_faults(|faults| (faults.is_store_unreachable, faults.is_launcher_unreachable) = (false, false));
         let duration = world.started_at.elapsed();

@@ -89,6 +89,8 @@ pub struct Faults {
     pub invoke_hold: Option<(u64, Instant)>,
     /// Every `RequestResponse` call fails at once, although its worker starts.
     pub are_invoke_responses_lost: bool,
+    /// Every `RequestResponse` call of the worker with index `i` gets 429 if bit `i % 64` is set, except for coordinators.
+    pub refused_worker_mask: u64,
     /// The number of functions that refuse every call. They are the first that are called.
     pub saturated_function_count: usize,
     pub injected_bug: Option<InjectedBug>,
@@ -158,6 +160,8 @@ pub(crate) struct State {
     pub counters: Counters,
     pub workers: Vec<WorkerRecord>,
     pub saturated_functions: BTreeSet<String>,
+    /// When the last paused worker resumes.
+    pub pause_end_time: Instant,
     /// The keys that [`Faults::late_write`] has delayed.
     pub late_locations: BTreeSet<ObjectLocation>,
     pub modified_times: BTreeMap<ObjectLocation, Instant>,
@@ -186,6 +190,7 @@ pub fn run_simulation<T>(profile: Profile, seed: u64, simulate: impl AsyncFnOnce
             counters: Counters::default(),
             workers: Vec::new(),
             saturated_functions: BTreeSet::new(),
+            pause_end_time: Instant::now(),
             late_locations: BTreeSet::new(),
             modified_times: BTreeMap::new(),
             rate_limits: BTreeMap::new(),

@@ -107,9 +107,14 @@ impl Phase {
         ranges.into_iter().any(|range| range.contains(&worker_index)).then_some(slot)
     }
 
-    pub fn is_resident(&self, worker_index: u32) -> bool {
+    /// Returns true if the decision may give tasks to a worker. Unlike [`Self::is_resident`], all processes agree on it.
+    pub fn is_inheritable(&self, worker_index: u32) -> bool {
         self.find_slot(worker_index).is_some_and(|slot| slot < self.resident_count)
-            && !(self.has_waves() && self.is_optional_worker(worker_index))
+    }
+
+    /// Returns true if a worker must stay for the decision, given what this process knows of the waves.
+    pub fn is_resident(&self, worker_index: u32) -> bool {
+        self.is_inheritable(worker_index) && !(self.has_waves() && self.is_optional_worker(worker_index))
     }
 
     /// Returns true for a resident worker that may have to invoke workers of the next phase.

@@ -196,7 +196,12 @@ impl Worker {
 
     /// Returns true if this invocation waits for the decision of `phase`.
     pub fn is_resident(&self, phase: &Phase) -> bool {
-        phase.is_resident(self.index) && (self.is_coordinator() || !self.is_superseded())
+        phase.is_resident(self.index) && !self.must_exit()
+    }
+
+    /// Returns true if another invocation continues as this worker. A query needs its coordinators, so they all continue.
+    pub fn must_exit(&self) -> bool {
+        self.is_superseded() && !self.is_coordinator()
     }
 
     pub fn is_superseded(&self) -> bool {

@@ -137,10 +137,10 @@ impl Worker {
         self.commits.insert_commits([(task, commit)]);
     }
 
-    /// Returns the output of the decision of `phase`, or `None` if this invocation does not stay for it.
+    /// Returns the output of the decision of `phase`, or `None` if that cannot give tasks to this worker.
     pub async fn wait_for_next_phase(&self, phase: &Phase) -> Result<Option<&Phase>, TaskError> {
         let (decision, is_launcher) = (phase.get_last_task(), phase.is_next_launcher(self.index));
-        while self.is_resident(phase) {
+        while phase.is_inheritable(self.index) && !self.must_exit() {
             if let Some(next_phase) = self.query.plan.phases.find_next_phase(decision) {
                 self.record_decision(decision);
                 return Ok(Some(next_phase));

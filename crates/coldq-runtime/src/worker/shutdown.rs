@@ -132,7 +132,7 @@ impl Worker {
     async fn enqueue_replacement(&self, deadline: Instant) -> Result<(), CloudError> {
         match self.role {
             Role::Helper { .. } | Role::Task(_) => Ok(()),
-            Role::Worker if self.is_superseded() && !self.is_coordinator() => Ok(()),
+            Role::Worker if self.must_exit() => Ok(()),
             role => self.query.enqueue_worker(self.index, self.generation + 1, role, None, deadline).await.map(drop),
         }
     }

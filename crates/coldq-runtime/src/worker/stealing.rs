@@ -110,7 +110,7 @@ impl Worker {
         Ok(true)
     }
 
-    async fn is_owner_lost(&self, task: TaskId) -> Result<bool, TaskError> {
+    pub(super) async fn is_owner_lost(&self, task: TaskId) -> Result<bool, TaskError> {
         let query = &self.query;
         let (owner_index, listed_at) = (query.plan.get_owner(task), Instant::now());
         let heartbeats = query.list_worker_heartbeats(owner_index).await.map_err(classify_cloud_error)?;
@@ -138,7 +138,7 @@ impl Worker {
     }
 
     /// Waits for the task's inputs, which may steal further tasks, and then runs it unless another worker does.
-    async fn steal_task(self: &Arc<Self>, task: TaskId, state: &mut StealState) -> Result<(), TaskError> {
+    pub(super) async fn steal_task(self: &Arc<Self>, task: TaskId, state: &mut StealState) -> Result<(), TaskError> {
         let sources = self.query.plan.list_inputs(task);
         let watches = sources.iter().map(|source| self.watch_commits(source, None, unbounded().0));
         tokio::select! {

@@ -12,6 +12,7 @@ mod known_issues;
 mod late_writes;
 mod launches;
 mod limits;
+mod liveness;
 mod memory;
 mod overload;
 mod recovery;

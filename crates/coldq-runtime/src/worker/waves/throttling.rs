@@ -4,6 +4,7 @@
 //! that it can compute, and then exits unless it is a parent. So no consumer holds a slot for which a producer waits.
 
 use std::future::pending;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use crate::failure_detector::START_TIMEOUT;
 use crate::heartbeat::WorkerState;
 use crate::plan::{Phase, Role, TaskId};
 use crate::worker::context::{Worker, WorkerEnd};
+use crate::worker::steal_schedule::{HEARTBEAT_CHECK_DELAY, StealState};
 
 /// The least interval between polls of the key. It grows with the age of the phase.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(150);
@@ -80,6 +82,39 @@ impl Worker {
         if task != phase.get_last_task() && matches!(self.find_ready_time(task).await, Ok(Some(_))) {
             pending().await
         }
+    }
+
+    /// Runs the planned tasks that this worker, which is no parent, has left to the parents of `phase`, unless they do. A
+    /// parent leaves the first to it while it has a heartbeat, and a consumer that does not know of the waves leaves all.
+    pub async fn back_up_requeued_tasks(self: &Arc<Self>, phase: &Phase) {
+        let tasks = phase.list_tasks(self.index).filter(|&task| task != phase.get_last_task());
+        for (index, task) in Vec::from_iter(tasks).into_iter().enumerate() {
+            let mut state = StealState::default();
+            while self.commits.get_commit_size(task).is_none() {
+                sleep(HEARTBEAT_CHECK_DELAY).await;
+                let steal_if_unowned = async {
+                    let is_due = !self.probe_committer(task).await && state.is_due();
+                    if is_due && (index == 0 || self.is_owner_lost(task).await?) {
+                        self.steal_task(task, &mut state).await?;
+                    }
+                    Ok(())
+                };
+                self.terminate_on_error(steal_if_unowned.await).await;
+            }
+        }
+    }
+
+    /// Returns true if this worker, whose tasks of `phase` have ended, has tasks in the next phase or must wait for it.
+    pub async fn is_needed_after(&self, phase: &Phase) -> bool {
+        if self.is_resident(phase) || !phase.is_inheritable(self.index) {
+            return self.is_resident(phase);
+        }
+        // A decision that was taken without knowledge of the waves relies on the worker.
+        let (phases, decision) = (&self.query.plan.phases, phase.get_last_task());
+        if phases.find_next_phase(decision).is_none() {
+            self.query.read_decision(decision).await.ok();
+        }
+        phases.find_next_phase(decision).is_some_and(|next_phase| next_phase.find_slot(self.index).is_some())
     }
 
     /// Returns true if a worker that was invoked before `phase` changed to waves runs, or may be about to.

@@ -12,8 +12,8 @@ use coldq_profile::Profile;
 use coldq_protocol::Usage;
 use coldq_runtime::Policy;
 use coldq_simulation::{
-    Counters, GraphBuilder, InjectedBug, Measurement, Shape, measure_query, run_schedule, run_schedule_in_waves,
-    run_seeds, run_simulation,
+    Counters, GraphBuilder, InjectedBug, Measurement, ScheduleSummary, Shape, measure_query, run_schedule,
+    run_schedule_in_waves, run_schedule_with_refusals, run_seeds, run_simulation,
 };
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -35,6 +35,9 @@ enum Command {
         /// Sets a concurrency limit that most stages exceed.
         #[arg(long, conflicts_with = "bug")]
         waves: bool,
+        /// Makes the launcher refuse workers of every phase.
+        #[arg(long, conflicts_with_all = ["bug", "waves"])]
+        refusals: bool,
     },
     /// Prints the distribution of one query's simulated latency, requests and cost.
     Measure(MeasureArgs),
@@ -117,16 +120,20 @@ fn main() -> Result<()> {
     let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).with_target(false);
     subscriber.with_timer(SimulatedTime::default()).with_ansi(false).with_writer(std::io::stderr).init();
     match Command::parse() {
-        Command::Check { seeds, bug, waves } => check_schedules(seeds.get_range(), bug, waves),
+        Command::Check { seeds, bug, waves, refusals } => {
+            check_schedules(seeds.get_range(), |seed| match (waves, refusals) {
+                (true, _) => run_schedule_in_waves(seed, &Policy::default()),
+                (_, true) => run_schedule_with_refusals(seed),
+                _ => run_schedule(seed, bug),
+            })
+        }
         Command::Measure(arguments) => measure_shape(&arguments),
         Command::MeasureScenarios(arguments) => scenario_report::measure_scenarios(&arguments),
     }
 }
 
-fn check_schedules(seeds: Range<u64>, bug: Option<InjectedBug>, has_waves: bool) -> Result<()> {
-    let results = run_seeds(seeds.clone(), |seed| {
-        if has_waves { run_schedule_in_waves(seed, &Policy::default()) } else { run_schedule(seed, bug) }
-    });
+fn check_schedules(seeds: Range<u64>, run_seed: impl Fn(u64) -> Result<ScheduleSummary> + Sync) -> Result<()> {
+    let results = run_seeds(seeds.clone(), run_seed);
     let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
     errors.iter().take(20).for_each(|error| eprintln!("{error:#}"));
     ensure!(errors.is_empty(), "{} of {} schedules broke a promise", errors.len(), results.len());
