@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import pyarrow as pa
@@ -304,8 +305,18 @@ def run_with_suspended_commit(cloud, sql):
         is_poll = request.method == "GET" and "/outcomes/" in request.path and "range" in request.headers
         return create_s3_error(404, "NoSuchKey") if is_poll else handle_request(request, process)
 
-    first_commit, deadlines, stop_times = threading.Semaphore(), [], []
-    process = run_proxied_command(cloud, hide_outcome, "query", "--workers", 2, "--timeout", 4, sql)
+    def withhold_response(request):
+        # A coordinator may commit the timeout first. The client would then take it from the response, and send no PUT.
+        forward_request(request)
+        has_exited.wait()
+
+    first_commit, has_exited, deadlines, stop_times = threading.Semaphore(), threading.Event(), [], []
+    with start_proxy(cloud.variables["AWS_ENDPOINT_URL_LAMBDA"], withhold_response) as launcher_proxy:
+        client = replace(cloud, variables={**cloud.variables, "AWS_ENDPOINT_URL_LAMBDA": launcher_proxy.url})
+        try:
+            process = run_proxied_command(client, hide_outcome, "query", "--workers", 2, "--timeout", 4, sql)
+        finally:
+            has_exited.set()
     assert process.returncode == 1 and "timeout" in process.stderr, process.stderr
     # A delayed proxy may handle the commit only after the client has exited.
     assert stop_times or "committing that failed: no response" in process.stderr, process.stderr
