@@ -24,7 +24,7 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the most that a slow store can take from a timeout of `timeout_ms`, for the commit of that timeout.
 pub(crate) fn compute_max_commit_ms(timeout_ms: u64) -> u64 {
-    (2000 + timeout_ms / 20).min(timeout_ms)
+    (timeout_ms / 20).max(2000).min(timeout_ms)
 }
 
 pub async fn read_outcome(

@@ -50,7 +50,7 @@ impl RunningAttempts {
         attempt
     }
 
-    fn list_attempts(&self) -> Vec<(TaskId, u32)> {
+    pub fn list_attempts(&self) -> Vec<(TaskId, u32)> {
         self.attempts.lock().iter().filter_map(Weak::upgrade).map(|attempt| *attempt).collect()
     }
 }

@@ -147,6 +147,7 @@ impl Worker {
                 match self.terminate_worker(WorkerEnd::Failed(error.into())).await {}
             },
         }
+        self.own_slices.remove_records(task);
     }
 
     async fn attempt_until_committed(self: &Arc<Self>, task: TaskId, mode: TaskMode) -> Result<(), TaskError> {

@@ -67,6 +67,7 @@ impl Worker {
         let chunks = encode_commit(plan.get_stage(task.stage_index), committer, &outputs);
         let own_size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         let location = plan.locate_commit(task);
+        self.has_sent_commit.store(true, Ordering::Relaxed);
         if self.is_own_task(task) {
             *self.committing_task.lock() = Some(task);
             self.commit_notify.notify_one();
@@ -112,13 +113,7 @@ impl Worker {
             source.stage_index == task.stage_index && source.producers.contains(&task.task_index)
         };
         for source in sources.filter(is_of_task) {
-            let records = &outputs[source.output_index as usize];
-            let is_read = |index: u32| source.slices.contains(&index) || index as usize + 1 == records.len();
-            let select_record = |(index, record): (u32, &SliceRecord)| {
-                if is_read(index) { record.clone() } else { SliceRecord::default() }
-            };
-            let records = (0..).zip(records).map(select_record).collect();
-            self.own_slices.lock().insert((source.consumer, source.input_index, task), records);
+            self.own_slices.insert_records(&source, task, &outputs[source.output_index as usize]);
         }
     }
 

@@ -18,11 +18,11 @@ use super::activity::RunningAttempts;
 use super::forecast::PredictedEnd;
 use super::helper_calls::HelperCalls;
 use super::memory_sharing::MemorySharing;
+use super::own_slices::OwnSlices;
 use super::readiness::KnownCommits;
 use super::scope::Scope;
 use super::stopwatch::Stopwatch;
 use super::waves::TaskCalls;
-use crate::commit_object::SliceRecord;
 use crate::plan::{Invocation, Phase, Role, TaskId};
 use crate::platform::find_median;
 use crate::query::Query;
@@ -60,9 +60,6 @@ pub enum WorkerEnd {
     Disconnected(CloudError),
 }
 
-/// A consumer, one of its input indices and a producer.
-pub type ReadId = (TaskId, u32, TaskId);
-
 pub struct Worker {
     pub query: Arc<Query>,
     pub executor: Arc<dyn TaskExecutor>,
@@ -85,8 +82,9 @@ pub struct Worker {
     /// The latest own task whose commit was sent. Each change notifies `commit_notify`.
     pub committing_task: Mutex<Option<TaskId>>,
     pub commit_notify: Notify,
-    /// Slices of commits that this invocation won, for those of its own tasks that read them.
-    pub own_slices: Mutex<BTreeMap<ReadId, Vec<SliceRecord>>>,
+    /// True once it has sent the commit of any task, whether planned, queued or stolen.
+    pub has_sent_commit: AtomicBool,
+    pub own_slices: OwnSlices,
     /// Of the latest own task that can be split.
     pub predicted_end: Mutex<PredictedEnd>,
     /// See [`Self::check_are_peers_slow`].
@@ -152,7 +150,8 @@ impl Worker {
             commits: KnownCommits::default(),
             committing_task: Mutex::default(),
             commit_notify: Notify::new(),
-            own_slices: Mutex::default(),
+            has_sent_commit: AtomicBool::new(false),
+            own_slices: OwnSlices::default(),
             predicted_end: Mutex::default(),
             are_peers_slow: AtomicBool::new(false),
             helpers: HelperCalls::default(),

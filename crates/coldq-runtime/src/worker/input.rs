@@ -243,8 +243,7 @@ impl Fetcher {
 
     async fn fetch_slices(&self, producer: TaskId, mut commit: FoundCommit) -> Result<(), TaskError> {
         let (worker, source) = (&self.shared.worker, &self.source);
-        let own_records = worker.own_slices.lock().get(&(source.consumer, source.input_index, producer)).cloned();
-        if let Some(records) = own_records {
+        if let Some(records) = worker.own_slices.find_records(source, producer) {
             return self.send_from_memory(producer, &records).await;
         }
         let (plan, stage) = (&worker.query.plan, worker.query.plan.get_stage(source.stage_index));

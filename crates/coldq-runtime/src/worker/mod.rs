@@ -15,6 +15,7 @@ mod input;
 mod local_completion;
 mod memory_sharing;
 mod output;
+mod own_slices;
 mod phases;
 mod readiness;
 mod registration;
@@ -26,6 +27,7 @@ mod split_policy;
 mod steal_schedule;
 mod stealing;
 mod stopwatch;
+mod time_limit;
 mod watchdog;
 mod waves;
 

@@ -193,9 +193,8 @@ async fn run_planned_tasks(worker: &Arc<Worker>, phase: &Phase) {
         tokio::select! {
             biased;
             () = worker.run_task(task, TaskMode::Own) => {}
-            () = worker.wait_until_requeued(phase, task) => {}
+            () = worker.wait_until_requeued(phase, task) => worker.own_slices.remove_records(task),
         }
-        worker.own_slices.lock().retain(|(consumer, ..), _| *consumer != task);
     };
     // A replacement that started each committed task in turn would wait for as many GETs, and look slow meanwhile.
     let earlier_tasks = Vec::from_iter(phase.list_tasks(worker.index).filter(|&task| task != phase.get_last_task()));

@@ -13,7 +13,6 @@ use super::context::{Worker, WorkerEnd};
 use crate::RuntimeError;
 use crate::client_lease::SINGLE_WORKER_CLEANUP_AGE;
 use crate::diagnosis::DIAGNOSIS_TIMEOUT;
-use crate::error::convert_to_failure;
 use crate::outcome::read_outcome;
 use crate::plan::{Phase, Reply, Role};
 use crate::platform::limit_duration;
@@ -35,14 +34,7 @@ const LATE_WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 const LATE_WRITE_DELAY: Duration = Duration::from_millis(400);
 /// After a failure, workers write until their next poll for the outcome. The deletion follows this much later.
 const LAST_WRITE_MARGIN: Duration = Duration::from_millis(200);
-/// A worker exits this fraction of the function's time limit early. Coordinator `i` takes `i + 2` times that margin, so
-/// that the others are there to replace it.
-const TIME_LIMIT_MARGIN_FRACTION: f64 = 0.04;
-/// A replacement has no more time for an attempt that has computed for this fraction of the invocation.
-const MAX_ATTEMPT_FRACTION: f64 = 0.9;
-/// An expired worker tries to invoke its replacement for this fraction of the remaining time.
-const MAX_REPLACEMENT_FRACTION: f64 = 0.9;
-/// The rest of that time is left for the deletion of its claim.
+/// Of the time until an expired worker's `exit_deadline`. The rest is left for the deletion of its claim.
 const MAX_CALL_FRACTION: f64 = 0.75;
 
 /// Returns `None` after logging why the step did not finish.
@@ -52,23 +44,6 @@ async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeErr
 }
 
 impl Worker {
-    /// Returns shortly before the platform would kill the invocation.
-    pub async fn wait_for_time_limit(&self, invoked_at: Instant, time_limit: Duration) -> WorkerEnd {
-        let margin_count = if self.is_coordinator() { self.index + 2 } else { 1 };
-        let duration = time_limit.mul_f64(1.0 - TIME_LIMIT_MARGIN_FRACTION * f64::from(margin_count));
-        sleep_until(invoked_at + duration).await;
-        if self.committing_task.lock().is_some() || self.get_busy_time() < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
-            let remaining_time = time_limit.saturating_sub(invoked_at.elapsed());
-            return WorkerEnd::Expired {
-                exit_deadline: Instant::now() + remaining_time.mul_f64(MAX_REPLACEMENT_FRACTION),
-            };
-        }
-        let (worker_index, seconds) = (self.index, time_limit.as_secs_f64());
-        WorkerEnd::Failed(convert_to_failure(format!(
-            "a task of worker {worker_index} does not fit the function's time limit of {seconds:.0} s"
-        )))
-    }
-
     pub async fn shut_down(&self, end: WorkerEnd) -> Result<Reply, CloudError> {
         Ok(match end {
             WorkerEnd::WorkDone => {

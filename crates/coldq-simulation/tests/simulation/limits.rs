@@ -90,6 +90,70 @@ fn task_that_exceeds_the_time_limit_fails_the_query() {
 }
 
 #[test]
+fn short_stolen_tasks_do_not_fail_the_query_at_the_time_limit() {
+    let workload = build_workload(Shape::ElasticShuffle, 40, 5.0);
+    for seed in 0..2 {
+        let mut profile = Profile::load("fault-free").unwrap();
+        (profile.launcher.worker.timeout_seconds, profile.launcher.account_concurrency) = (60.0, 1);
+        run_simulation(profile, seed, async |world| {
+            // Worker 0 runs the tasks of all others, and its replacements have none of their own.
+            let timeout = Duration::from_secs(3000);
+            world.change_faults(|faults| faults.invoke_hold = Some((1, world.started_at + timeout)));
+            let request = world.create_request(timeout);
+            let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            outcome.result?;
+            ensure!(world.get_counters().replacement_count >= 3, "counters={:?}", world.get_counters());
+            Ok(())
+        })
+        .unwrap_or_else(|error| panic!("seed={seed}: {error:#}"));
+    }
+}
+
+#[test]
+fn paused_worker_that_resumes_near_its_time_limit_does_not_fail_the_query() {
+    let mut builder = create_builder(2.0);
+    builder.add_scan(4, 8);
+    (0..12).for_each(|_| builder.add_direct_exchange(4));
+    let workload = builder.build_workload();
+    for (worker_index, pause_seconds) in [(0, 17.5), (2, 16.0), (3, 18.0), (3, 18.8)] {
+        let mut profile = Profile::load("fault-free").unwrap();
+        profile.launcher.worker.timeout_seconds = 20.0;
+        let faults = &mut profile.launcher.faults;
+        (faults.pause_min_seconds, faults.pause_max_seconds) = (pause_seconds, pause_seconds);
+        run_simulation(profile, 0, async |world| {
+            let paused_at = world.started_at + Duration::from_secs(1);
+            world.change_faults(|faults| faults.worker_pause = Some((worker_index, paused_at)));
+            let run = measure_query(&world, &workload, Policy::default(), false).await?;
+            ensure!(run.counters.pause_count > 0 && run.latency > Duration::from_secs(20), "latency={:?}", run.latency);
+            Ok(())
+        })
+        .unwrap_or_else(|error| panic!("worker_index={worker_index}, pause_seconds={pause_seconds}: {error:#}"));
+    }
+}
+
+#[test]
+fn slow_reads_advance_the_timeout_by_at_most_2_seconds_or_a_twentieth() {
+    let workload = build_workload(Shape::Aggregate, 2, 600.0);
+    for (timeout_seconds, max_lead_seconds) in [(20, 2), (40, 2), (100, 5)] {
+        let timeout = Duration::from_secs(timeout_seconds);
+        run_with_seeds("fault-free", 2, async |world| {
+            let handle = world.start_client().submit_query(world.create_request(timeout), &workload.graph).await?;
+            let delay_requests = async {
+                sleep(timeout - Duration::from_secs(max_lead_seconds + 5)).await;
+                world.change_faults(|faults| faults.request_delay = Duration::from_millis(1500));
+                sleep(Duration::from_secs(2)).await;
+                world.change_faults(|faults| faults.request_delay = Duration::ZERO);
+            };
+            let outcome = futures::join!(handle.wait_for_outcome(), delay_requests).0?;
+            ensure!(outcome.result.is_err_and(|failure| failure.kind == FailureKind::Timeout));
+            let lead_ms = handle.get_record().deadline_unix_ms - outcome.finished_unix_ms;
+            ensure!((1001..=max_lead_seconds * 1000).contains(&lead_ms), "timeout={timeout:?}, lead_ms={lead_ms}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn timeout_beyond_the_lifetime_of_scratch_is_refused() {
     let workload = build_workload(Shape::Scan, 1, 0.1);
     run_with_seeds("fault-free", 1, async |world| {

@@ -44,3 +44,22 @@ fn stolen_task_that_fits_in_no_worker_fails_the_query_after_two_replacements() {
         Ok(())
     });
 }
+
+#[test]
+fn worker_that_runs_every_producer_keeps_at_most_16_mib_of_their_outputs() {
+    let mut builder = create_builder(0.1);
+    builder.padding_length = 1 << 20;
+    builder.add_scan(8, 3);
+    builder.add_scan(8, 3);
+    builder.padding_length = 0;
+    builder.add_direct_exchange(1);
+    let workload = builder.build_workload();
+    simulate(create_profile(|profile| profile.launcher.account_concurrency = 1), async |world| {
+        world.change_faults(|faults| faults.invoke_hold = Some((1, world.started_at + Duration::from_secs(500))));
+        measure_query(&world, &workload, Policy::default(), false).await?;
+        // The consumer reads from the store what the worker has not kept.
+        let usage = world.list_workers()[0].usage.context("worker 0 sent no response")?;
+        ensure!(usage.bytes_read >= (48 - 16) << 20, "usage={usage:?}");
+        Ok(())
+    });
+}
