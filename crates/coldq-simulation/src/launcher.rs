@@ -132,6 +132,14 @@ impl FunctionInvoker for Process {
 }
 
 impl World {
+    /// See [`crate::Faults::slow_backup_count`].
+    fn take_slow_backup(&self, worker_index: u64) -> bool {
+        let faults = &mut self.lock_state().faults;
+        let is_slow = faults.slow_worker_index == Some(worker_index) && faults.slow_backup_count > 0;
+        faults.slow_backup_count -= u32::from(is_slow);
+        is_slow
+    }
+
     fn spawn_invocation<T: Send + 'static>(
         self: &Arc<Self>,
         invocation: impl Future<Output = T> + Send + 'static,
@@ -227,11 +235,13 @@ impl Call {
             serde_json::from_slice::<PayloadView<_>>(&self.payload).map_err(|error| error.to_string())?.content;
         let planned_pause = world.lock_state().faults.worker_pause.filter(|&(index, _)| index == worker_index);
         let pause_delay = pause_delay.or_else(|| planned_pause?.1.checked_duration_since(started_at));
-        let is_helper = role.get("Helper").is_some();
+        let helped_stage_index = role["Helper"]["task"]["stage_index"].as_u64();
+        let is_helper = helped_stage_index.is_some();
         let is_planned = generation == 0 && !is_helper;
         let is_slow = world.draw_bool(faults.slow_probability)
             && (is_planned || !world.lock_state().faults.are_replacements_fast)
-            || is_planned && world.lock_state().faults.slow_worker_index == Some(worker_index);
+            || is_planned && world.lock_state().faults.slow_worker_index == Some(worker_index)
+            || !is_planned && helped_stage_index != Some(0) && world.take_slow_backup(worker_index);
         let slow_factor = if is_slow { faults.slow_factor } else { 1.0 };
         let span = tracing::info_span!("worker", worker_index, generation);
         span.in_scope(|| tracing::debug!(?crash_delay, ?pause_delay, slow_factor, "starting"));
@@ -307,6 +317,7 @@ impl Call {
             is_slow: slow_factor > 1.0,
             is_watchdog,
             is_helper,
+            helped_stage_index,
             is_duplicate: self.is_duplicate,
         });
         response

@@ -223,6 +223,9 @@ impl ObjectStore for Process {
         start_after: Option<&str>,
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
+        if self.is_client && self.world.lock_state().faults.are_client_lists_rejected {
+            return Err(CloudError::new(CloudErrorKind::Rejected, format!("LIST {prefix}: simulated rejection")));
+        }
         let start_after = start_after.map(str::to_owned);
         self.send_request(Operation::List, prefix, 0, |world, mut location| async move {
             let mut page = world.objects.list_page(&location, start_after.as_deref(), max_key_count).await?;

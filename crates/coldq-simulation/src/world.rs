@@ -62,6 +62,8 @@ pub struct Faults {
     pub event_error: Option<CloudErrorKind>,
     /// Every PUT of a scratch key of this kind, such as `cleanup`, times out, and stores nothing.
     pub stalled_write_kind: Option<&'static str>,
+    /// Every LIST of a client is rejected.
+    pub are_client_lists_rejected: bool,
     /// Every DELETE is rejected.
     pub are_deletions_rejected: bool,
     /// Returns the share of a worker's memory that an attempt holds while it computes. Above 100 in total, the worker's
@@ -73,6 +75,8 @@ pub struct Faults {
     pub late_write: Option<(&'static str, Duration)>,
     /// The first generation of this worker is as slow as the profile's slow workers.
     pub slow_worker_index: Option<u64>,
+    /// So many further replacements and helpers of that worker are slow too, apart from helpers of the first stage.
+    pub slow_backup_count: u32,
     /// The profile's `slow_probability` applies only to the first generation of each worker.
     pub are_replacements_fast: bool,
     /// The time of a new worker minus the true time.
@@ -148,6 +152,8 @@ pub struct WorkerRecord {
     pub is_slow: bool,
     pub is_watchdog: bool,
     pub is_helper: bool,
+    /// The stage of a helper's task.
+    pub helped_stage_index: Option<u64>,
     /// True for the platform's second run of one call.
     pub is_duplicate: bool,
 }

@@ -224,7 +224,12 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<(
             Phase::Starting { since } => {
                 tolerance.margin += (start_delay * 3 + FIRST_INTERVAL).saturating_sub(START_TIMEOUT);
                 tolerance.timeout_factor <<= child.generation.saturating_sub(1).min(3);
-                Observation::Starting { delay: conditions.listed_at - (since + conditions.standby_delay) }
+                let delay = conditions.listed_at - (since + conditions.standby_delay);
+                // As for a running child, no margin or factor excuses more lateness than this.
+                if delay > start_delay + MAX_LATENESS {
+                    return Verdict::Silent;
+                }
+                Observation::Starting { delay }
             }
             Phase::Running { mut due_at, .. } => {
                 if child.is_call_broken {

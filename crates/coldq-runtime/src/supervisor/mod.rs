@@ -40,6 +40,7 @@ const TWIN_EXIT_DELAY: Duration = Duration::from_millis(100);
 const STANDBY_DELAY: Duration = Duration::from_millis(500);
 /// The shortest pause between two LISTs of the children's heartbeats.
 pub const LIST_INTERVAL: Duration = Duration::from_millis(200);
+const REJECTED_LIST_INTERVAL: Duration = Duration::from_secs(2);
 /// The budget of replacements grows by one in this time.
 const BUDGET_REFILL_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -228,6 +229,10 @@ impl Supervisor {
             }
             Event::Listed { heartbeats: Err(error), .. } if error.is_retryable() => {
                 events.push(self.list_heartbeats(self.get_list_interval()));
+            }
+            // The error may be due to the reader's own credentials, so it is no failure of the query.
+            Event::Listed { heartbeats: Err(_), .. } if self.mode == LaunchMode::READER => {
+                events.push(self.list_heartbeats(REJECTED_LIST_INTERVAL));
             }
             Event::Listed { heartbeats: Err(error), .. } => {
                 return Some(SupervisionEnd::Failed(convert_to_failure(error)));

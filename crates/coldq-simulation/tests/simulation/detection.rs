@@ -71,3 +71,30 @@ fn roots_with_children_are_launched_first_if_concurrent_calls_overtake_each_othe
         "{shuffled_time:?}, and {ordered_time:?} in order"
     );
 }
+
+#[test]
+fn slow_launch_does_not_postpone_the_repetition_of_a_lost_call_beyond_the_default_timeout() {
+    let workload = build_workload(Shape::Aggregate, 3, 4.0);
+    for launch_seconds in [5, 15] {
+        let latencies = run_with_seeds("fault-free", 4, async |world| {
+            let hold_calls = |seconds: Option<u64>| {
+                let end_time = seconds.map(|seconds| world.started_at + Duration::from_secs(seconds));
+                world.change_faults(|faults| faults.invoke_hold = end_time.map(|time| (0, time)));
+            };
+            let inject_faults = async {
+                hold_calls(Some(launch_seconds));
+                sleep(Duration::from_secs(launch_seconds + 2)).await;
+                hold_calls(Some(1000));
+                world.kill_workers(0..u64::MAX);
+                sleep(Duration::from_secs(2)).await;
+                hold_calls(None);
+            };
+            Ok(futures::join!(inject_faults, measure_query(&world, &workload, Policy::default(), false)).1?.latency)
+        });
+        let max_latency = Duration::from_secs(2 * launch_seconds + 25);
+        assert!(
+            latencies.iter().all(|&latency| latency < max_latency),
+            "launch_seconds={launch_seconds}: {latencies:?}"
+        );
+    }
+}

@@ -230,3 +230,16 @@ fn detached_query_that_gets_no_worker_reports_its_timeout() {
         assert!(world.started_at.elapsed() < timeout);
     });
 }
+
+#[test]
+fn reader_whose_listings_are_rejected_does_not_fail_the_query() {
+    let workload = build_workload(Shape::Aggregate, 4, 3.0);
+    run_with_seeds("fault-free", 2, async |world| {
+        let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(60)) };
+        let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
+        let reader = world.start_client().open_query(query_id).await?;
+        ensure!(world.get_outcome_time(query_id).is_none(), "the query ended before the fault");
+        world.change_faults(|faults| faults.are_client_lists_rejected = true);
+        Ok(reader.wait_for_outcome().await?.result.map(drop)?)
+    });
+}

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use coldq_profile::Profile;
 use coldq_protocol::{FailureKind, Outcome};
 use coldq_runtime::{Policy, QueryRequest};
-use coldq_simulation::{GraphBuilder, Shape, Workload, World, measure_query, run_simulation};
+use coldq_simulation::{Faults, GraphBuilder, Shape, Workload, World, measure_query, run_seeds, run_simulation};
 use tokio::time::sleep;
 
 use crate::{build_workload, create_builder, run_with_seeds};
@@ -177,23 +177,48 @@ fn downloading_worker_exits_within_2_seconds_of_a_cancellation() {
 }
 
 #[derive(Debug)]
-pub struct ConsumerDelay {
+struct ConsumerDelay {
     /// From the end of the median consumer.
-    pub tail_ms: u32,
-    /// The number of slow invocations of its worker.
+    tail_ms: u32,
+    /// The number of slow invocations of its worker and of its helpers.
     slow_count: u32,
 }
 
+fn measure_consumers(slow_probability: f64, are_replacements_fast: bool, seed: u64) -> Vec<ConsumerDelay> {
+    measure_consumers_with_faults(slow_probability, seed, Policy::default(), |faults| {
+        faults.are_replacements_fast = are_replacements_fast
+    })
+}
+
+/// Returns the longest tail in three runs, in which one consumer and its first `slow_backup_count` backups are slow.
+pub fn measure_max_tail_ms(slow_backup_count: u32, replaces_stragglers: bool) -> u32 {
+    let runs = run_seeds(0..3, |seed| {
+        // A waiting coordinator would otherwise run the task before any backup ends.
+        let policy = Policy { steals_overdue_tasks: false, replaces_stragglers, ..Policy::default() };
+        measure_consumers_with_faults(0.0, seed, policy, |faults| {
+            (faults.slow_worker_index, faults.slow_backup_count) = (Some(4), slow_backup_count)
+        })
+    });
+    let consumers = || runs.iter().flatten();
+    assert!(consumers().any(|consumer| consumer.slow_count == 1 + slow_backup_count), "no fault occurred: {runs:?}");
+    consumers().map(|consumer| consumer.tail_ms).max().unwrap()
+}
+
 /// A consumer reads its 7.7 MB in 1.2 s, and a slow one in 12 s. The uploads are too short to show a slow link.
-pub fn measure_consumers(slow_probability: f64, are_replacements_fast: bool, seed: u64) -> Vec<ConsumerDelay> {
+fn measure_consumers_with_faults(
+    slow_probability: f64,
+    seed: u64,
+    policy: Policy,
+    change_faults: impl FnOnce(&mut Faults),
+) -> Vec<ConsumerDelay> {
     let workload = build_exchange_workload(200, 3 << 10);
     let profile = create_profile(|profile| {
         limit_worker_links(profile, 6.0);
         profile.launcher.faults.slow_probability = slow_probability;
     });
-    let policy = Policy { max_resident_count: 0, ..Policy::default() };
+    let policy = Policy { max_resident_count: 0, ..policy };
     let (run, workers) = run_simulation(profile, seed, async |world| {
-        world.change_faults(|faults| faults.are_replacements_fast = are_replacements_fast);
+        world.change_faults(change_faults);
         (measure_query(&world, &workload, policy, false).await, world.list_workers())
     });
     let attempts = run.unwrap().statistics.attempts;
@@ -202,9 +227,11 @@ pub fn measure_consumers(slow_probability: f64, are_replacements_fast: bool, see
     finish_times.sort_unstable();
     let median_ms = finish_times[finish_times.len() / 2];
     Vec::from_iter(consumers.map(|attempt| {
-        // A helper runs a piece of a scan, and no attempt of the consumer.
+        // A helper of stage 0 runs a piece of a scan, and no attempt of the consumer.
         let slow_workers = workers.iter().filter(|worker| {
-            worker.worker_index == u64::from(attempt.task_index) && worker.is_slow && !worker.is_helper
+            worker.worker_index == u64::from(attempt.task_index)
+                && worker.is_slow
+                && worker.helped_stage_index != Some(0)
         });
         ConsumerDelay { tail_ms: attempt.finish_ms.saturating_sub(median_ms), slow_count: slow_workers.count() as u32 }
     }))
@@ -226,7 +253,7 @@ fn exchange_task_on_a_slow_link_is_backed_up() {
 #[test]
 fn slow_backup_of_an_exchange_task_is_backed_up() {
     let runs = Vec::from_iter((0..12).map(|seed| measure_consumers(0.15, false, seed)));
-    let is_delayed = |consumer: &ConsumerDelay| consumer.slow_count == 1 && consumer.tail_ms > 1000;
+    let is_delayed = |consumer: &ConsumerDelay| consumer.slow_count > 0 && consumer.tail_ms > 1000;
     assert!(runs.iter().filter(|run| run.iter().any(is_delayed)).count() >= 3, "too few slow consumers: {runs:?}");
     // A backup that is slow too gets more time before its own backup.
     let compute_max_tail_ms =
@@ -235,6 +262,17 @@ fn slow_backup_of_an_exchange_task_is_backed_up() {
         runs.iter().flatten().all(|consumer| consumer.tail_ms < compute_max_tail_ms(consumer)),
         "a slow consumer was not backed up in time: {runs:?}"
     );
+}
+
+#[test]
+fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
+    for (slow_backup_count, replaces_stragglers) in [(0, true), (1, true), (2, true), (1, false)] {
+        let tail_ms = measure_max_tail_ms(slow_backup_count, replaces_stragglers);
+        assert!(
+            tail_ms < 5000,
+            "slow_backup_count={slow_backup_count}, replaces_stragglers={replaces_stragglers}: tail_ms={tail_ms}"
+        );
+    }
 }
 
 #[test]
