@@ -3,7 +3,7 @@
 //! A file holds the block's bytes and then one CRC-32 per 16 KiB chunk, so a ranged read fetches and verifies only the
 //! chunks that it overlaps. The checksums are seeded with the block ID, which also exposes a misplaced file.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use coldq_profile::sync_parent_directory;
+use coldq_profile::{sync_parent_directory, write_file_atomically};
 use nix::fcntl::{FcntlArg, OFlag, PosixFadviseAdvice, fcntl, posix_fadvise};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ use crate::error::{StoreError, StoreResult};
 use crate::object::{Block, BlockId};
 use crate::topology::GroupIndex;
 
-/// Has an empty file for each index group that this node has seen working.
+/// Has a file for each index group that this node has seen working. See [`BlockDisk::record_index`].
 const FOUNDED_GROUPS_DIRECTORY: &str = "founded-groups";
 const CHUNK_SIZE: usize = 16 << 10;
 const CHECKSUM_SIZE: usize = 4;
@@ -101,10 +101,25 @@ impl BlockDisk {
         self.get_founding_marker_path(group).try_exists()
     }
 
-    pub fn write_founding_marker(&self, group: GroupIndex) -> io::Result<()> {
+    /// Notes that `group` works with `index_id`, and returns the last epoch of the files that this disk had got from
+    /// other indexes when it first met that one, or 0. The first index that it meets is taken to own its files.
+    pub fn record_index(&self, group: GroupIndex, index_id: &str) -> io::Result<u32> {
         let path = self.get_founding_marker_path(group);
-        File::create(&path)?;
-        sync_parent_directory(&path)
+        let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
+        // The marker of an earlier build is empty.
+        let mut foreign_epochs: BTreeMap<String, u32> =
+            if bytes.is_empty() { BTreeMap::new() } else { serde_json::from_slice(&bytes)? };
+        if let Some(&epoch) = foreign_epochs.get(index_id) {
+            return Ok(epoch);
+        }
+        let foreign_ids = if foreign_epochs.is_empty() { HashSet::new() } else { self.list_blocks(group)? };
+        let epoch = foreign_ids.iter().map(|id| id.epoch).max().unwrap_or(0);
+        if epoch > 0 {
+            tracing::warn!("index group {group} has another origin than before, so the blocks that it lacks are kept");
+        }
+        foreign_epochs.insert(index_id.to_owned(), epoch);
+        write_file_atomically(&path, &serde_json::to_vec(&foreign_epochs)?)?;
+        Ok(epoch)
     }
 
     fn create_temporary_file(&self) -> io::Result<NamedTempFile> {

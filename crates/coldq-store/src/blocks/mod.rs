@@ -39,14 +39,13 @@ pub use self::range_cache::attach_permit;
 pub use self::read::PIECE_SIZE;
 use self::read::ReconstructionLimits;
 pub use self::service::BlockRequest;
+use self::sweep::Uploads;
 use self::transfer_window::TransferWindow;
 pub use self::write::UncommittedBlock;
 use crate::counters::Counters;
-use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
 use crate::health::PeerHealth;
 use crate::index::client::IndexClient;
-use crate::index::protocol::Query;
 use crate::node::NodeContext;
 use crate::object::{Block, BlockId};
 use crate::rpc::Peer;
@@ -131,13 +130,8 @@ impl BlockNode {
     /// Records each index group once it has a leader. Small objects leave no other trace outside the index, so a group
     /// that loses all its replicas would otherwise be founded again.
     pub async fn record_founded_groups(self: Arc<Self>) {
-        let record_group = async |group| {
-            self.index.run_query::<()>(group, None, Query::ConfirmLeader).await?;
-            let disk = self.disk.clone();
-            StoreResult::Ok(run_blocking(move || disk.write_founding_marker(group)).await?)
-        };
         for group in 0..self.index.topology.get_group_count() {
-            while record_group(group).await.is_err() {
+            while self.sweep_batch(group, &[], Uploads::MayBeRunning).await.is_err() {
                 sleep(MARKER_RETRY_INTERVAL).await;
             }
         }

@@ -5,6 +5,7 @@
 //! - A file of a live block is deleted only after the indexed holders have verified theirs. If one lacks its file, this
 //!   copy takes its place. If one cannot tell, the file stays.
 //! - A node refuses to verify a file while it decides about it. So two nodes cannot each rely on the other's copy.
+//! - A file that an index does not know is garbage only if it was written for that index, and not for another cloud's.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::time::timeout;
 
 use super::disk::WriteMode;
 use super::{BlockNode, BlockRange, BlockRequest};
+use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
 use crate::health::Route;
 use crate::index::protocol::{Command, FileOwner, FileOwners, Query};
@@ -35,7 +37,7 @@ pub(super) enum Uploads {
 }
 
 /// A file on this node, and the indexed holder that should have it.
-struct MisplacedFile {
+pub(super) struct MisplacedFile {
     located: LocatedBlock,
     holder: NodeIndex,
 }
@@ -45,13 +47,7 @@ impl BlockNode {
     pub(super) async fn sweep_files(&self, group: GroupIndex, ids: &[BlockId], uploads: Uploads) -> StoreResult<()> {
         let mut first_result = Ok(());
         for ids in ids.chunks(MAX_BATCH_FILE_COUNT) {
-            let sweep = self.sweep_lock.write().await;
-            *self.swept_ids.lock() = ids.to_vec();
-            let kept_files = self.delete_redundant_files(group, ids, uploads).await;
-            self.swept_ids.lock().clear();
-            // A node that receives a file takes its own lock.
-            drop(sweep);
-            for (file, error) in kept_files? {
+            for (file, error) in self.sweep_batch(group, ids, uploads).await? {
                 let is_lost = matches!(error, StoreError::MissingBlock(_) | StoreError::CorruptBlock(_));
                 let result = if is_lost { self.return_file(&file).await } else { Ok(()) };
                 first_result = first_result.and(result).and(Err(error));
@@ -61,6 +57,19 @@ impl BlockNode {
     }
 
     /// Returns each file that stays, with the error of a holder that did not verify its own.
+    pub(super) async fn sweep_batch(
+        &self,
+        group: GroupIndex,
+        ids: &[BlockId],
+        uploads: Uploads,
+    ) -> StoreResult<Vec<(MisplacedFile, StoreError)>> {
+        let _sweep = self.sweep_lock.write().await;
+        *self.swept_ids.lock() = ids.to_vec();
+        let kept_files = self.delete_redundant_files(group, ids, uploads).await;
+        self.swept_ids.lock().clear();
+        kept_files
+    }
+
     async fn delete_redundant_files(
         &self,
         group: GroupIndex,
@@ -68,10 +77,13 @@ impl BlockNode {
         uploads: Uploads,
     ) -> StoreResult<Vec<(MisplacedFile, StoreError)>> {
         let generation = self.index.get_connection_generation();
-        let FileOwners { owners, closed_epochs } =
+        let FileOwners { owners, closed_epochs, index_id } =
             self.index.run_query(group, None, Query::LocateFiles(ids.to_vec())).await?;
+        let disk = self.disk.clone();
+        let last_foreign_epoch = run_blocking(move || disk.record_index(group, &index_id)).await?;
+        let is_closed = |epoch: u32| epoch > last_foreign_epoch && closed_epochs.contains(&epoch);
         let is_garbage = async |(id, owner): (&BlockId, FileOwner)| match owner {
-            FileOwner::Unknown => Ok(uploads == Uploads::Ended || closed_epochs.contains(&id.epoch)),
+            FileOwner::Unknown => Ok(uploads == Uploads::Ended || is_closed(id.epoch)),
             FileOwner::NarrowBlock => Ok(false),
             FileOwner::Block { located, positions } => self.verify_holders(located, positions).await,
         };

@@ -289,6 +289,8 @@ pub enum FileOwner {
 pub struct FileOwners {
     /// In the order of the query.
     pub owners: Vec<FileOwner>,
+    /// The random Raft ID of the group's founder, which its backups share, and no other cloud does.
+    pub index_id: String,
     /// The group accepts no new reference to a block from these epochs.
     pub closed_epochs: Range<u32>,
 }

@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldq_profile::ImpairedNodes;
+use openraft::type_config::alias::LogIdOf;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::RaftTypes;
 use super::client::IndexClient;
 use super::damage::DamageSignal;
 use super::deadline::LeaderTime;
@@ -302,5 +304,7 @@ fn find_file_owner(rows: &impl ReadRows, file_id: BlockId) -> io::Result<FileOwn
 fn locate_files(rows: &impl ReadRows, file_ids: &[BlockId]) -> RowResult<FileOwners> {
     let owners = file_ids.iter().map(|&file_id| find_file_owner(rows, file_id)).collect::<io::Result<_>>()?;
     let epochs = rows.read_epochs()?;
-    Ok(FileOwners { owners, closed_epochs: epochs.first..epochs.previous })
+    let first_ids: Vec<LogIdOf<RaftTypes>> = rows.collect_rows(HISTORY_TAG, &[], 1)?;
+    let index_id = first_ids.first().map(|log_id| format!("{:x}", log_id.leader_id.node_id)).unwrap_or_default();
+    Ok(FileOwners { owners, index_id, closed_epochs: epochs.first..epochs.previous })
 }

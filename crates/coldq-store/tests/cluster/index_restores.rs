@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use coldq_aws::{ObjectLocation, ObjectStore};
@@ -89,6 +90,31 @@ async fn move_that_commits_after_a_sweep_of_its_new_holder_loses_no_single_copy(
 
     wait_for_sweep(&cluster, 0, &block_paths).await?;
     wait_until("the object is readable", async || Ok(is_readable(&cluster).await.is_ok())).await
+}
+
+#[tokio::test]
+async fn index_of_another_cloud_sweeps_none_of_this_clouds_blocks() -> Result<()> {
+    let create_options = || ClusterOptions { store_count: 1, arguments: SHORT_TIMERS, ..Default::default() };
+    let (own_backup, foreign_backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    copy_index(&mut Cluster::start(create_options()).await?, foreign_backup.path(), "", false)?;
+    let mut cluster = Cluster::start(create_options()).await?;
+    write_samples(&cluster, 0, "samples").await?;
+    let marker_directory = cluster.get_data_directory(Node::Store(0)).join("founded-groups");
+    let has_markers = async || Ok((0..3).all(|group| marker_directory.join(group.to_string()).exists()));
+    wait_until("all groups are recorded", has_markers).await?;
+    let own_paths = cluster.list_block_files(0);
+    copy_index(&mut cluster, own_backup.path(), "", false)?;
+
+    copy_index(&mut cluster, foreign_backup.path(), "", true)?;
+
+    cluster.wait_until_healthy().await?;
+    // Several epochs end, and each is followed by a sweep.
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    assert!(own_paths.iter().all(|path| path.exists()));
+    copy_index(&mut cluster, own_backup.path(), "", true)?;
+    cluster.wait_until_healthy().await?;
+    verify_samples(&cluster, 0, "samples").await?;
+    wait_for_sweep(&cluster, 0, &own_paths).await
 }
 
 #[tokio::test]
