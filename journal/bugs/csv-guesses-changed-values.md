@@ -10,7 +10,7 @@ Found by the model that tested input files: FIL1 to FIL3 and FIL9 to FIL12. K10 
 | FIL10 | `date,1,2,10` became a row; `IBM,\N` became the header | One convertible field made a row, and `nullstr` counted as a name | A row has no field that its type refuses, and a header no `nullstr`. A line that is neither is refused |
 | FIL9 | `23:59:60.5` moved to the next day; `+442079460000` lost its sign | Arrow's cast accepts both | Such a column stays text. Signed integers stay numbers if one is negative, or none has seven digits |
 | FIL11 | A literal `Z` in `timestampformat` was dropped; `%z` moved a `DATE`; `%Z` moved a `TIMESTAMP` | The parser returned only the UTC instant | It returns the written time and the offset, and each type takes what DuckDB does |
-| FIL12 | The ticker `TOTAL` was refused beside any empty field | The rule "a label before an empty field" | Deleted. A field that only such rows leave empty, a first or last row, and matching sums remain |
+| FIL12 | The ticker `TOTAL` was refused beside any empty field | The rule "a label before an empty field" | It now needs a row without other text, and ignores columns that are always empty |
 | K11 | `92343E102` was a number, `2026-01-15 09:30-12:00` a zoned timestamp, and a last row of totals beyond the sample data | The patterns matched; only the sample was checked | The first two stay text. Workers check each file's last row, unless the sample shows `Total` to be data |
 
 **Choices.** Deleting every rule that looks at another column was tried on paper first. It refuses an ordinary file of a German spreadsheet, with `1.234,50` in one column and
@@ -21,6 +21,17 @@ That `--table` trims text and skips empty rows, while `read_csv` keeps them (K11
 
 **Cost.** A pattern is refused if only some of its files end their rows with a delimiter that the header lacks. A file with `columns` now has each row's first field compared with the names.
 The crate grew by about 150 lines instead of shrinking: the guesses were a few lines each, and most of the fixes add a check.
+
+## What the first fix broke
+
+An independent model tester of the fix found four regressions, FXA1 to FXA4. Each came from a new rule that matched too much.
+
+| Symptom | Now |
+|---|---|
+| `%Y-%m-01` and a literal `MEZ` were taken for zones | A literal zone must directly follow the time |
+| With FIL12's rule deleted outright, `Total,,450` above and below the rows counted as data | The narrower rule in the table above |
+| One `250e3` made a column of numbers text | A code has a capital `E`, and no value of its column has a point or a sign |
+| Refusals of concatenated files with trailing delimiters, of `00:00-05:00`, and of a last row `IBM,total,7` | Repeated headers do not count toward the surplus, a range ends at 09:00 or later, and the label must be the row's first value |
 
 ## Open: a file that is cut in its last field (K10)
 

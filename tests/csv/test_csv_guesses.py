@@ -88,7 +88,9 @@ def test_first_line_with_names_and_values_is_refused(files, contents, options, m
         (["92343E102", "594918104"], "VARCHAR"),
         (["2026-01-15 09:30-12:00", "2026-01-16 10:30-12:00"], "VARCHAR"),
         (["+25000000", "-1000000"], "BIGINT"),
-        (["25e6", "1.5E10"], "DOUBLE"),
+        (["250e3", "100e3"], "DOUBLE"),
+        (["250E3", "900.5"], "DOUBLE"),
+        (["2026-03-06 00:00-05:00", "2026-03-09 00:00-04:00"], "TIMESTAMP WITH TIME ZONE"),
         (["2026-01-15 04:00-05:00", "2026-01-15 09:30-05:00"], "TIMESTAMP WITH TIME ZONE"),
     ],
 )
@@ -99,7 +101,9 @@ def test_column_that_a_type_would_change_stays_text(files, values, data_type):
     assert data_type != "VARCHAR" or table["v"].to_pylist() == values
 
 
-@pytest.mark.parametrize(("usual_value", "value"), [("1.5", "92343E102"), ("2016-12-31 09:30", "2016-12-31 23:59:60")])
+@pytest.mark.parametrize(
+    ("usual_value", "value"), [("594918104", "92343E102"), ("2016-12-31 09:30", "2016-12-31 23:59:60")]
+)
 def test_value_beyond_the_sample_that_a_type_would_change_is_refused(files, usual_value, value):
     put_archive(files, f"k,v\nA,{usual_value}\n", f"k,v\nA,{value}\n")
     assert f"`@/4.csv`: line 2 has `{value}`" in files.get_error("FROM '@/*.csv'")
@@ -123,8 +127,39 @@ def test_named_format_with_a_zone_gives_the_reference_value(files, text, options
 
 
 def test_ticker_named_total_is_data_beside_empty_fields(files):
-    files.put_text("t.csv", "symbol,note,size,\nTITAN,,910,\nTOTAL,,145,\nTRENT,x,620,\n")
+    files.put_text("t.csv", "symbol,series,note,size,\nTITAN,EQ,,910,\nTOTAL,EQ,,145,\nTRENT,BE,x,620,\n")
     files.assert_matches_reference("SELECT symbol, size FROM '@/t.csv'")
+
+
+def test_rows_of_totals_are_refused_although_another_row_has_their_empty_field(files):
+    files.put_text("t.csv", "k,note,v\nTotal,,450\nA,,100\nB,x,350\nTotal,,450\n")
+    assert "line 2 is a row of totals" in files.get_error("FROM '@/t.csv'")
+
+
+def test_word_total_in_a_later_field_of_a_last_row_is_data(files):
+    put_archive(files, "k,kind,v\nA,x,1\n", "k,kind,v\nIBM,total,7\n")
+    files.assert_matches_reference("FROM '@/*.csv'")
+
+
+def test_concatenated_files_may_end_only_their_rows_with_a_delimiter(files):
+    files.put_text("t.csv", 2 * (HEADER + ROWS.replace("\n", ",\n")))
+    assert files.run_statement("SELECT sum(size) AS n FROM '@/t.csv'") == "n\n800\n"
+
+
+@pytest.mark.parametrize(
+    ("text", "timestamp_format", "expected"),
+    [
+        ("2026-02-01", "%Y-%m-01", "2026-02-01 00:00:00-05"),
+        ("2026-01-05_09-30-00", "%Y-%m-%d_%H-%M-00", "2026-01-05 09:30:00-05"),
+        ("05.01.2026 09:30 MEZ", "%d.%m.%Y %H:%M MEZ", "2026-01-05 09:30:00-05"),
+        ("Jan 05 09:30:00 UTC 2026", "%b %d %H:%M:%S UTC %Y", "2026-01-05 04:30:00-05"),
+    ],
+)
+def test_literal_of_a_format_is_a_zone_only_after_the_time(files, text, timestamp_format, expected):
+    files.put_text("t.csv", f"k,v\n1,{text}\n")
+    source = f"read_csv('@/t.csv', timestampformat = '{timestamp_format}', types = {{v: TIMESTAMPTZ}})"
+    sql = f"SET TimeZone = 'America/New_York'; SELECT v::VARCHAR AS v FROM {source}"
+    assert files.run_statement(sql) == f"v\n{expected}\n"
 
 
 def test_last_row_of_totals_beyond_the_sample_is_refused(files):

@@ -18,7 +18,7 @@ use coldq_functions::kernels::{TimestampFormat, try_cast_array};
 use coldq_functions::types::{VARCHAR, format_type, get_ticks_per_second, is_zoned};
 
 use crate::format::{Column, Layout, Notation};
-use crate::inference::{convert_inferred_texts, find_trailing_offset};
+use crate::inference::{convert_inferred_texts, find_literal_offset};
 use crate::plain_values::{PlainNumber, parse_date, parse_time, parse_timestamp};
 use crate::records::{Field, trim_spaces};
 use crate::rows::{Rows, format_excerpt};
@@ -53,12 +53,12 @@ impl Layout {
     }
 }
 
-/// `format` may be meant for other columns, so a text that starts with an ISO 8601 date need not match it. A zone with which
-/// `format` ends, such as a literal `Z`, is kept.
+/// `format` may be meant for other columns, so a text that starts with an ISO 8601 date need not match it. A literal zone in
+/// `format`, such as `Z`, is kept.
 fn convert_to_iso_texts(texts: &StringArray, format: &str, unit: TimeUnit) -> Result<ArrayRef> {
     let converted = cast(&parse_formatted_texts(texts, format, &DataType::Timestamp(unit, None))?, &DataType::Utf8)?;
     let has_iso_date = |text: &&str| text.as_bytes().get(..10).and_then(parse_date).is_some();
-    let offset = find_trailing_offset(format).unwrap_or_default();
+    let offset = find_literal_offset(format).unwrap_or_default();
     let convert_text = |(converted, text): (Option<&str>, Option<&str>)| {
         converted.map(|converted| format!("{converted}{offset}")).or_else(|| text.filter(has_iso_date).map(Into::into))
     };

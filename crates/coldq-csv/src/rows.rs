@@ -125,7 +125,9 @@ impl RowSplitter {
         let consumed_length = if self.has_read_trailer { text.len() } else { reader.offset };
         let rows =
             Rows { text, offsets, field_count: layout.field_count, has_quotes: reader.has_quotes, consumed_length };
-        if let Some(record) = rows.list_records().next_back().filter(|_| layout.refuses_total_row) {
+        if layout.refuses_total_row
+            && let Some(record) = rows.list_records().rfind(|record| !record.is_blank())
+        {
             self.total_label = find_total_label(record);
         }
         self.check_end(layout, text, reader.offset, is_last_block)?;

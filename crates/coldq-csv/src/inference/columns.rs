@@ -46,11 +46,15 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
         .collect()
 });
 /// Such as the CUSIP `92343E102`. No program prints a number in that form.
-static ALPHANUMERIC_CODE: LazyLock<Regex> = LazyLock::new(|| compile_pattern("[0-9]{3,}[eE][0-9]+"));
+static ALPHANUMERIC_CODE: LazyLock<Regex> = LazyLock::new(|| compile_pattern("[0-9]{3,}E[0-9]+"));
 static PHONE_NUMBER: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\+[0-9]{7,15}"));
+/// An earlier end is rather the offset of an American zone.
 static TIME_RANGE: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(".{10} ([0-9]{2}:[0-9]{2}) ?-([0-9]{2}:[0-9]{2})"));
-static TRAILING_OFFSET: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r".*[^%]([+-][0-9]{2}(?::?[0-9]{2})?)"));
+    LazyLock::new(|| compile_pattern(".{10} ([0-9]{2}:[0-9]{2}) ?-((?:09|1[0-9]):[0-9]{2})"));
+static UTC_IN_FORMAT: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(&format!(".*%[HMSfgnp] ?(?:{UTC_NAMES})(?: .*)?")));
+static OFFSET_IN_FORMAT: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r".*(?::%[MS]|[.,]%[fgn]|%M%S) ?([+-][0-9]{2}(?::?[0-9]{2})?)(?: .*)?"));
 static REGIONAL_DATE: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern("([0-9]{1,2})([/.-])([0-9]{1,2})[/.-]([0-9]{4}|[0-9]{2})(?: ([0-9]{1,2})(:.*))?"));
 static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})( ?[Z+-].*)?"));
@@ -151,10 +155,10 @@ fn normalize_timestamp(text: &str) -> String {
     WITHOUT_SECONDS.replace(&UTC_SUFFIX.replace(text, "Z"), "$1:00$2").into_owned()
 }
 
-/// Returns the offset or the name of UTC with which a format of `strptime` ends, in ISO 8601.
-pub fn find_trailing_offset(format: &str) -> Option<&str> {
-    let offset = TRAILING_OFFSET.captures(format).and_then(|captures| captures.get(1));
-    if UTC_SUFFIX.is_match(format) { Some("Z") } else { offset.map(|offset| offset.as_str()) }
+/// Returns the literal offset or name of UTC that follows the time in a format of `strptime`, in ISO 8601.
+pub fn find_literal_offset(format: &str) -> Option<&str> {
+    let offset = OFFSET_IN_FORMAT.captures(format).and_then(|captures| captures.get(1));
+    offset.map(|offset| offset.as_str()).or(UTC_IN_FORMAT.is_match(format).then_some("Z"))
 }
 
 /// Whether `texts`, which match the pattern of `data_type`, may as well be codes, phone numbers or time ranges.
@@ -164,7 +168,10 @@ fn has_textual_reading(texts: &StringArray, data_type: &DataType) -> bool {
         DataType::Int64 => {
             values().any(|text| PHONE_NUMBER.is_match(text)) && !values().any(|text| text.starts_with('-'))
         }
-        DataType::Float64 => values().any(|text| ALPHANUMERIC_CODE.is_match(text)),
+        DataType::Float64 => {
+            values().any(|text| ALPHANUMERIC_CODE.is_match(text))
+                && values().all(|text| text.bytes().all(|byte| byte.is_ascii_alphanumeric()))
+        }
         DataType::Timestamp(_, Some(_)) => {
             values().all(|text| TIME_RANGE.captures(text).is_some_and(|range| range[1] < range[2]))
         }
@@ -299,7 +306,7 @@ pub fn convert_inferred_texts(texts: &StringArray, notation: &Notation, data_typ
     };
     let (_, pattern) = TYPE_PATTERNS.iter().find(|(other, _)| *other == widest_type).expect("the type was inferred");
     let is_exact = |text: &str| match *data_type {
-        DataType::Float64 => !is_rounded_integer(text) && !ALPHANUMERIC_CODE.is_match(text),
+        DataType::Float64 => !is_rounded_integer(text),
         DataType::Decimal128(_, scale) => {
             !text.contains(char::is_alphabetic) && text.split_once('.').unwrap_or_default().1.len() <= scale as usize
         }

@@ -112,22 +112,22 @@ pub(super) fn infer_layout(options: &CsvOptions, sample: &Sample<'_>, samples: &
     let has_declared_values = declared_types().any(|data_type| *data_type != VARCHAR);
     // Among columns of text, `header = false` is the only way to read a row that has the columns' names.
     let has_only_rows = options.has_header == Some(false) && !has_declared_values;
+    let repeated_names = if has_only_rows { Vec::new() } else { header.as_ref().unwrap_or(&declared_names).clone() };
     let number_indices = declared_types().positions(|data_type| data_type.is_numeric() && header.is_none());
     let count_surplus_fields = |sample: &Sample<'_>| {
         let counts = sample.map_records(delimiter, |record| {
             let is_trailer = options.trailer.as_ref().is_some_and(|trailer| record.get_text().starts_with(trailer));
-            record
-                .count_fields()
-                .checked_sub(field_count)
-                .filter(|_| !is_trailer && record.has_empty_surplus(field_count))
+            let surplus_count = record.count_fields().checked_sub(field_count)?;
+            let is_names = is_header(Record { offsets: &record.offsets[..=field_count], ..record }, &repeated_names);
+            (!is_trailer && !is_names && record.has_empty_surplus(field_count)).then_some(surplus_count)
         });
-        counts.skip(usize::from(header.is_some())).take(SURPLUS_SAMPLE_ROW_COUNT).flatten().flatten().min()
+        counts.take(SURPLUS_SAMPLE_ROW_COUNT).flatten().flatten().min()
     };
     Ok(Layout {
         delimiter,
         field_count,
         surplus_field_count: samples.iter().filter_map(count_surplus_fields).min().unwrap_or(0),
-        repeated_names: if has_only_rows { Vec::new() } else { header.as_ref().unwrap_or(&declared_names).clone() },
+        repeated_names,
         number_field_indices: number_indices.collect(),
         skipped_line_count: options.skipped_line_count,
         unnamed_field_indices: unnamed_indices.collect(),

@@ -16,7 +16,7 @@ use coldq_functions::types::{DATE, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR};
 use itertools::Itertools;
 
 use self::columns::parse_column;
-pub(crate) use self::columns::{convert_inferred_texts, find_trailing_offset};
+pub(crate) use self::columns::{convert_inferred_texts, find_literal_offset};
 use self::layout::infer_layout;
 use self::numbers::NumberFormat;
 use self::totals::{check_group_sums, check_totals, has_total_label};

@@ -29,21 +29,22 @@ pub fn has_total_label(texts: &StringArray) -> bool {
     texts.iter().flatten().any(|text| TOTAL_LABEL.is_match(text))
 }
 
-/// Returns the label of a `record` that has a number and a word such as `Total`.
+/// Returns the label of a `record` that starts with a word such as `Total`, and has a number.
 pub fn find_total_label(record: Record<'_>) -> Option<String> {
     let texts = || record.list_fields().map(|field| field.decode_text(true));
-    let label = texts().find(|text| TOTAL_LABEL.is_match(text))?;
+    let label = texts().find(|text| !text.is_empty()).filter(|text| TOTAL_LABEL.is_match(text))?;
     texts().any(|text| text.contains(|character: char| character.is_ascii_digit())).then(|| label.into_owned())
 }
 
-/// A name such as `Total` may be data. So it is a label only beside a field that no other row leaves empty, or if it
-/// occurs once in its column, beside a number in the first or the last row, or the last complete one.
+/// A name such as `Total` may be data. So it is a label only before just numbers and empty fields,
+/// beside a field that no other row leaves empty, or if it occurs once in its column, beside a number in the first or the
+/// last row, or the last complete one. A column that is always empty counts for nothing.
 pub fn check_totals(columns: &[StringArray], line_numbers: &[u64]) -> Result<(), LineError> {
     let is_complete = |&row_index: &usize| {
         columns.iter().all(|column| column.is_valid(row_index) || column.null_count() == column.len())
     };
     let last_complete_index = (0..line_numbers.len()).rfind(is_complete);
-    for column in columns {
+    for (column_index, column) in columns.iter().enumerate() {
         let is_label = |text: Option<&str>| {
             text.is_some_and(|text| TOTAL_LABEL.is_match(text) || GROUP_TOTAL_LABEL.is_match(text))
         };
@@ -63,8 +64,11 @@ pub fn check_totals(columns: &[StringArray], line_numbers: &[u64]) -> Result<(),
             let is_outermost =
                 row_index == 0 || row_index + 1 == column.len() || Some(row_index) == last_complete_index;
             let (label, has_number) = (column.value(row_index), columns.iter().any(is_number));
-            let is_total =
-                TOTAL_LABEL.is_match(label) && (has_own_empty_field || label_count == 1 && is_outermost && has_number);
+            let text_count = columns.iter().filter(|other| other.is_valid(row_index) && !is_number(other)).count();
+            let is_first_value = columns[..column_index].iter().all(|other| other.is_null(row_index));
+            let is_sparse = is_first_value && text_count == 1 && !is_complete(&row_index);
+            let is_total = TOTAL_LABEL.is_match(label)
+                && (is_sparse || has_own_empty_field || label_count == 1 && is_outermost && has_number);
             if is_total || has_number && (has_own_empty_field || QUALIFIED_TOTAL_LABEL.is_match(label)) {
                 return Err(LineError { line_number: line_numbers[row_index], predicate: describe_total(label) });
             }
