@@ -90,3 +90,15 @@ def test_frame_beyond_memory_fails_with_the_cause(small_workers, window):
     with pytest.raises(CommandError, match=r"Resources exhausted: .* whole frame in memory"):
         small_workers.cloud.run_query(sql, worker_count=1, timeout_seconds=600)
     assert small_workers.cloud.get_status()["limit_kill_count"] == initial_kill_count
+
+
+@pytest.mark.parametrize("bounds", ["{} PRECEDING AND CURRENT ROW", "CURRENT ROW AND {} FOLLOWING"])
+@pytest.mark.parametrize("direction", ["ASC", "DESC"])
+def test_offset_that_is_negative_for_some_row_is_refused(cloud, bounds, direction):
+    """A month less 30 days is negative only across February."""
+    frame = bounds.format("INTERVAL '1 month -30 days'")
+    sql = f"""SELECT count(*) OVER (ORDER BY DATE '{{}}' + n::INTEGER {direction} RANGE BETWEEN {frame})
+        FROM range(60) r(n)"""
+    assert cloud.run_query(sql.format("2026-06-01")).table.num_rows == 60
+    with pytest.raises(CommandError, match="must not be negative"):
+        cloud.run_query(sql.format("2026-02-01"))

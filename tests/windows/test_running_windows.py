@@ -112,6 +112,28 @@ def test_ewm_mean_equals_pandas(updates, worker_count):
             np.testing.assert_allclose(actual[name][rows.index], rows["size"].ewm(**options).mean(), 1e-9, err_msg=name)
 
 
+@pytest.mark.parametrize("worker_count", [1, 9])
+def test_ewm_mean_ignores_nulls_as_pandas_does(updates, worker_count):
+    dataset, table = updates
+    sql = """SELECT ewm_mean(value, 3 IGNORE NULLS) OVER w AS by_rows,
+            ewm_mean(value, INTERVAL 2 SECOND IGNORE NULLS) OVER w AS by_time
+        FROM (SELECT *, CASE id % 7 WHEN 0 THEN 'inf' WHEN 1 THEN 'nan' ELSE size::DOUBLE END AS value FROM updates)
+        WINDOW w AS (PARTITION BY symbol ORDER BY ts) ORDER BY id"""
+    actual = dataset.cloud.run_query(sql, worker_count=worker_count).table.to_pandas()
+    for _, rows in table.to_pandas().groupby("symbol"):
+        values = rows["size"].astype(float).mask(rows.id % 7 == 0, np.inf).mask(rows.id % 7 == 1)
+        by_time = {"halflife": pd.Timedelta(seconds=2), "times": rows.ts.astype("datetime64[ns]")}
+        for name, options in {"by_rows": {"halflife": 3}, "by_time": by_time}.items():
+            expected = values.ewm(ignore_na=True, **options).mean()
+            np.testing.assert_allclose(actual[name][rows.index], expected, 1e-9, err_msg=name)
+
+
+def test_ignore_nulls_after_a_call_may_precede_a_filter(cloud):
+    sql = """SELECT max_of_latest(nullif(i, 2), abs(i % 2) IGNORE NULLS) FILTER (WHERE (i <> 1)) OVER (ORDER BY i)
+        FROM range(4) r(i) ORDER BY i"""
+    assert cloud.run_query(sql).table.column(0).to_pylist() == [0, 0, 0, 3]
+
+
 def test_effective_spread_against_best_quote_moves_no_quotes(ticks):
     def list_latest(column):
         return ", ".join(f"last_value(CASE WHEN venue = '{v}' THEN {column} END IGNORE NULLS) OVER w" for v in VENUES)

@@ -14,11 +14,11 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::compute::{SortOptions, filter};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type, IntervalMonthDayNano, Schema};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::functions_window::all_default_window_functions;
 use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, PartitionEvaluator, Signature, Volatility, WindowUDF, WindowUDFImpl,
+    Accumulator, AggregateUDF, Expr, PartitionEvaluator, Signature, Volatility, WindowUDF, WindowUDFImpl,
 };
 use datafusion::physical_expr::PhysicalExpr;
 
@@ -34,6 +34,19 @@ const ARGUMENT_OFFSET: usize = 11;
 
 pub fn create_calendar_frame() -> WindowUDF {
     CalendarFrame(Signature::variadic_any(Volatility::Immutable)).into()
+}
+
+/// Takes a call of the window function `name`. Returns the number of `arguments` before those of the function that
+/// `calendar_frame` or `excluding_aggregate` evaluates, or 0 if it is neither.
+pub fn count_wrapper_arguments(name: &str, arguments: &[Expr]) -> usize {
+    match name {
+        "calendar_frame" => {
+            let inner_name = arguments[1].as_literal().and_then(|name| name.try_as_str().flatten());
+            ARGUMENT_OFFSET + count_wrapper_arguments(inner_name.unwrap_or_default(), &arguments[ARGUMENT_OFFSET..])
+        }
+        "excluding_aggregate" => crate::excluding_aggregate::ARGUMENT_OFFSET,
+        _ => 0,
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -142,6 +155,20 @@ impl Evaluator {
     }
 }
 
+/// The binder takes an offset's direction from its first nonzero part. This fails if later parts of the other sign reverse
+/// it at `time`, as those of `1 month -30 days` do in February.
+fn shift_time(time: i64, offset: IntervalMonthDayNano, time_type: &DataType, zone: &Zone) -> Result<i64> {
+    let bound = add_calendar_interval(time, offset, time_type, zone).ok_or_else(create_range_error)?;
+    let signs = [offset.months.cmp(&0), offset.days.cmp(&0), offset.nanoseconds.cmp(&0)];
+    let direction = bound.cmp(&time);
+    if direction.is_ne() && signs.contains(&direction) && offset.cmp(&IntervalMonthDayNano::ZERO) != direction {
+        return exec_err!(
+            "the offset of a RANGE frame must not be negative, but its parts add up to that for some row"
+        );
+    }
+    Ok(bound)
+}
+
 impl PartitionEvaluator for Evaluator {
     fn uses_window_frame(&self) -> bool {
         true
@@ -171,7 +198,7 @@ impl PartitionEvaluator for Evaluator {
                 };
                 let add_offset = |time: i64| match time.unsigned_abs() == i64::MAX as u64 {
                     true => Ok(time),
-                    false => add_calendar_interval(time, offset, time_type, &zone).ok_or_else(create_range_error),
+                    false => shift_time(time, offset, time_type, &zone),
                 };
                 Result::<_>::Ok(self.find_bound(times, wide_frame.clone(), time.map(add_offset).transpose()?, is_end))
             };

@@ -17,7 +17,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use crate::aggregates::{get_aggregate, get_constant};
 
 /// The index of the aggregate's first argument.
-const ARGUMENT_OFFSET: usize = 7;
+pub(crate) const ARGUMENT_OFFSET: usize = 7;
 
 pub fn create_excluding_aggregate() -> WindowUDF {
     ExcludingAggregate(Signature::variadic_any(Volatility::Immutable)).into()

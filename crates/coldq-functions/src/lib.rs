@@ -18,7 +18,7 @@ mod variable_nth_value;
 mod vectorized;
 
 pub use aggregates::get_aggregate;
-pub use calendar_frame::create_calendar_frame;
+pub use calendar_frame::{count_wrapper_arguments, create_calendar_frame};
 pub use cancellation::set_thread_cancellation;
 pub use co_moment::CoMomentState;
 pub use counting_sort::{sort_by_group, sort_integers};

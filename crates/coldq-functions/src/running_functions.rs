@@ -12,16 +12,18 @@ pub enum RunningFunction {
     /// greatest. Returns the payload of the earliest of them, or if `is_sum` the sum of their payloads.
     Latest { is_max: bool, is_sum: bool },
     /// `(value, half-life in rows)` or `(value, ticks, half-life in ticks)`.
-    ExponentialMean,
+    /// With `skips_null_steps`, the time from a row to the next counts only if the next has a value.
+    ExponentialMean { skips_null_steps: bool },
 }
 
 impl RunningFunction {
-    pub(crate) const ALL: [(&str, Self); 5] = [
+    pub(crate) const ALL: [(&str, Self); 6] = [
         ("arg_max_of_latest", Self::Latest { is_max: true, is_sum: false }),
         ("arg_min_of_latest", Self::Latest { is_max: false, is_sum: false }),
         ("sum_at_max_of_latest", Self::Latest { is_max: true, is_sum: true }),
         ("sum_at_min_of_latest", Self::Latest { is_max: false, is_sum: true }),
-        ("ewm_mean", Self::ExponentialMean),
+        ("ewm_mean", Self::ExponentialMean { skips_null_steps: false }),
+        ("ewm_mean_without_null_steps", Self::ExponentialMean { skips_null_steps: true }),
     ];
 
     pub fn from_name(name: &str) -> Option<Self> {

@@ -56,17 +56,22 @@ impl Scope<'_, '_> {
             _ => Ok(value.clone()),
         };
         let arguments = call.arguments.iter().map(cast_untyped).collect::<Result<Vec<_>>>()?;
-        let has_value = call.ignores_nulls.then(|| arguments[arguments.len() - 2].expr.clone().is_not_null());
-        let filter = call.filter.clone().into_iter().chain(has_value).reduce(Expr::and).unwrap_or(lit(true));
-        let (function, arguments) = if name == "ewm_mean" {
+        let (function, arguments, has_value) = if name == "ewm_mean" {
             if window.window_frame.is_none() {
                 definition.window_frame = WindowFrame::new(Some(true));
             }
-            (RunningFunction::ExponentialMean, self.list_mean_arguments(&arguments[0], &arguments[1], window)?)
+            // With times, a row without a value still starts the next row's step, so no filter can remove it.
+            let skips_null_steps = call.ignores_nulls && arguments[1].data_type == INTERVAL;
+            let arguments = self.list_mean_arguments(&arguments[0], &arguments[1], window)?;
+            let has_value = self.resolver.call_function("isfinite", &arguments[..1])?.expr;
+            (RunningFunction::ExponentialMean { skips_null_steps }, arguments, (!skips_null_steps).then_some(has_value))
         } else {
             let function = RunningFunction::Latest { is_max: name.contains("max"), is_sum: name.starts_with("sum") };
-            (function, self.list_latest_arguments(name, &arguments)?)
+            let has_value = arguments[arguments.len() - 2].expr.clone().is_not_null();
+            (function, self.list_latest_arguments(name, &arguments)?, Some(has_value))
         };
+        let conditions = call.filter.clone().into_iter().chain(has_value.filter(|_| call.ignores_nulls));
+        let filter = conditions.reduce(Expr::and).unwrap_or(lit(true));
         let data_type = arguments[0].data_type.clone();
         let arguments = arguments.into_iter().map(|argument| argument.expr).chain([filter]).collect();
         let window = definition.create_call(Arc::new(function.create_function()).into(), arguments, None, false, false);

@@ -149,6 +149,9 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
         if token == Token::LParen {
             mark_exclusion(&mut input, index + 1);
         }
+        if previous != Token::Period && move_null_treatment(&mut input[index..]) {
+            continue;
+        }
         let peek = |offset: usize| input.get(index + offset).map_or(&Token::EOF, |next| &next.token);
         let keyword = if previous == Token::Period { Keyword::NoKeyword } else { get_keyword(&token) };
         let mut emit = |token: Token| output.push(TokenWithSpan::new(token, span));
@@ -249,16 +252,6 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
                 index += 1 + usize::from(get_keyword(peek(2)) == Keyword::WHERE);
             }
             Token::Word(_)
-                if matches!(keyword, Keyword::IGNORE | Keyword::RESPECT)
-                    && get_keyword(peek(1)) == Keyword::NULLS
-                    && *peek(2) == Token::RParen
-                    && get_keyword(peek(3)) == Keyword::OVER =>
-            {
-                [Token::RParen, token, peek(1).clone()].into_iter().for_each(emit);
-                level = outer_levels.pop().unwrap_or_default();
-                index += 2;
-            }
-            Token::Word(_)
                 if get_keyword(&previous) == Keyword::AS
                     && (keyword, peek(1)) == (Keyword::MATERIALIZED, &Token::LParen) => {}
             Token::Mul if *peek(1) == Token::Mul => {
@@ -270,6 +263,24 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
         index += 1;
     }
     Ok(output)
+}
+
+/// If `tokens` start with `IGNORE NULLS) [FILTER (..)] OVER`, or with `RESPECT`, moves the two words before `OVER`.
+fn move_null_treatment(tokens: &mut [TokenWithSpan]) -> bool {
+    let [first, second, third, rest @ ..] = &*tokens else { return false };
+    if !matches!(get_keyword(&first.token), Keyword::IGNORE | Keyword::RESPECT)
+        || get_keyword(&second.token) != Keyword::NULLS
+        || third.token != Token::RParen
+    {
+        return false;
+    }
+    // Of the filter's parentheses, only the closing one is at the top level.
+    let following = Vec::from_iter(iterate_top_level(rest).take(3).map(|(index, token)| (index, get_keyword(token))));
+    let ([(offset, Keyword::OVER), ..] | [(_, Keyword::FILTER), _, (offset, Keyword::OVER)]) = following[..] else {
+        return false;
+    };
+    tokens[..3 + offset].rotate_left(2);
+    true
 }
 
 /// If `tokens` start with `NOT MATERIALIZED (..)`, returns the length and the replacement of that clause.

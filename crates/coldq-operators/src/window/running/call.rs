@@ -42,6 +42,8 @@ pub struct Decay {
     /// In ticks of the second argument if `is_by_time`, and otherwise in rows.
     pub half_life: f64,
     pub is_by_time: bool,
+    /// See [`RunningFunction::ExponentialMean`].
+    pub skips_null_steps: bool,
 }
 
 /// The value of the first row with the least key, or if `is_max` of the last row with the greatest.
@@ -167,9 +169,13 @@ impl RunningCall {
                 conditions.extend(arguments.pop());
                 let kind = match function {
                     RunningFunction::Latest { is_max, is_sum } => RunningKind::Latest { is_max, is_sum },
-                    RunningFunction::ExponentialMean => {
+                    RunningFunction::ExponentialMean { skips_null_steps } => {
                         let half_life = get_literal(&arguments.pop()?)?.clone().try_into().ok()?;
-                        RunningKind::ExponentialMean(Decay { half_life, is_by_time: arguments.len() == 2 })
+                        RunningKind::ExponentialMean(Decay {
+                            half_life,
+                            is_by_time: arguments.len() == 2,
+                            skips_null_steps,
+                        })
                     }
                 };
                 (kind, find_frame_end(window)?)

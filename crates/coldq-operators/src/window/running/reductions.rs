@@ -117,11 +117,11 @@ pub(super) fn sum_values(input: KernelInput<'_>) -> Result<KernelOutput> {
     }
 }
 
-/// A state that is stored as the bytes of four words. The default is that of no rows.
-trait WordState: Copy + Default {
-    fn to_words(self) -> [u64; 4];
+/// A state that is stored as the bytes of `N` words. The default is that of no rows.
+trait WordState<const N: usize>: Copy + Default {
+    fn to_words(self) -> [u64; N];
 
-    fn from_words(words: [u64; 4]) -> Self;
+    fn from_words(words: [u64; N]) -> Self;
 
     fn encode_states(states: &[Self]) -> ArrayRef {
         let words = states.iter().map(|state| state.to_words().map(u64::to_le_bytes)).collect_vec();
@@ -148,7 +148,7 @@ trait WordState: Copy + Default {
     }
 }
 
-impl WordState for CoMomentState {
+impl WordState<4> for CoMomentState {
     fn to_words(self) -> [u64; 4] {
         [self.count, self.mean_x, self.mean_y, self.moment].map(f64::to_bits)
     }
@@ -160,7 +160,7 @@ impl WordState for CoMomentState {
 }
 
 /// Like [`scan_rows`], for a function that returns a `DOUBLE`.
-fn scan_states<S: WordState>(
+fn scan_states<const N: usize, S: WordState<N>>(
     input: KernelInput<'_>,
     add_row: impl Fn(S, usize) -> S,
     finish: impl Fn(S) -> Option<f64>,
@@ -198,7 +198,7 @@ struct MeanState {
     row_count: i64,
 }
 
-impl WordState for MeanState {
+impl WordState<4> for MeanState {
     fn to_words(self) -> [u64; 4] {
         [self.mean.to_bits(), self.weight.to_bits(), self.position as u64, self.row_count as u64]
     }
@@ -209,14 +209,52 @@ impl WordState for MeanState {
     }
 }
 
+/// A mean whose rows have a distance only if the later one has a value, as with pandas' `ignore_na` and `times`.
+#[derive(Clone, Copy, Default)]
+struct SteppedMeanState {
+    /// Its `position` and its `row_count` are both the sum of those distances.
+    mean: MeanState,
+    /// The time of the first row, if that has a value.
+    first_time: Option<i64>,
+    last_time: Option<i64>,
+}
+
+impl WordState<8> for SteppedMeanState {
+    fn to_words(self) -> [u64; 8] {
+        let [mean, weight, position, row_count] = self.mean.to_words();
+        let [[has_first, first], [has_last, last]] =
+            [self.first_time, self.last_time].map(|time| [time.is_some().into(), time.unwrap_or(0) as u64]);
+        [mean, weight, position, row_count, has_first, first, has_last, last]
+    }
+
+    fn from_words([mean @ .., has_first, first, has_last, last]: [u64; 8]) -> Self {
+        let [first_time, last_time] =
+            [(has_first, first), (has_last, last)].map(|(has_time, time)| (has_time == 1).then_some(time as i64));
+        Self { mean: MeanState::from_words(mean), first_time, last_time }
+    }
+}
+
 impl Decay {
+    fn create_stepped_merger(self) -> impl Fn(SteppedMeanState, SteppedMeanState) -> SteppedMeanState {
+        /// Keeps the sum of the steps from and to an infinite time in range.
+        const MAX_STEP: u64 = 1 << 61;
+        let merge_means = Self { is_by_time: false, ..self }.create_merger();
+        move |mut earlier, later| {
+            let Some(last_time) = earlier.last_time else { return later };
+            let step = later.first_time.map_or(0, |time| time.abs_diff(last_time).min(MAX_STEP));
+            earlier.mean.row_count = earlier.mean.row_count.saturating_add_unsigned(step);
+            let last_time = later.last_time.or(earlier.last_time);
+            SteppedMeanState { mean: merge_means(earlier.mean, later.mean), last_time, ..earlier }
+        }
+    }
+
     /// Returns the function that merges the states of consecutive rows.
     fn create_merger(self) -> impl Fn(MeanState, MeanState) -> MeanState {
         let rate = -1.0 / self.half_life;
         let unit_factor = rate.exp2();
         move |earlier, later| {
-            let row_count = earlier.row_count + later.row_count;
-            let position = later.position + if self.is_by_time { 0 } else { earlier.row_count };
+            let row_count = earlier.row_count.saturating_add(later.row_count);
+            let position = later.position.saturating_add(if self.is_by_time { 0 } else { earlier.row_count });
             if later.weight == 0.0 {
                 return MeanState { row_count, ..earlier };
             }
@@ -239,16 +277,33 @@ impl Decay {
 pub(super) fn compute_exponential_means(input: KernelInput<'_>, decay: Decay) -> KernelOutput {
     let (values, merge_states) = (input.arguments[0].as_primitive::<Float64Type>(), decay.create_merger());
     let times = input.arguments.get(1).map(|times| &times.as_primitive::<Int64Type>().values()[..]);
-    let add_row = |state, row: usize| {
+    let read_row = |row: usize| {
         let (mean, position) = (values.value(row), times.map_or(0, |times| times[row]));
-        let weight = f64::from(values.is_valid(row) && mean.is_finite());
-        merge_states(state, MeanState { mean, weight, position, row_count: 1 })
+        MeanState { mean, weight: f64::from(values.is_valid(row) && mean.is_finite()), position, row_count: 1 }
     };
+    if decay.skips_null_steps {
+        let merge_states = decay.create_stepped_merger();
+        let add_row = |state, row: usize| {
+            let MeanState { mean, weight, position: time, .. } = read_row(row);
+            // The mean of a row without a value may be NaN, which a weight of 0 would not cancel.
+            let mean =
+                if weight > 0.0 { MeanState { mean, weight, ..MeanState::default() } } else { MeanState::default() };
+            merge_states(
+                state,
+                SteppedMeanState { mean, first_time: (weight > 0.0).then_some(time), last_time: Some(time) },
+            )
+        };
+        return scan_states(input, add_row, |state| (state.mean.weight > 0.0).then_some(state.mean.mean));
+    }
+    let add_row = |state, row: usize| merge_states(state, read_row(row));
     scan_states(input, add_row, |state| (state.weight > 0.0).then_some(state.mean))
 }
 
 pub(super) fn merge_exponential_means(states: &ArrayRef, partitions: &[Range<usize>], decay: Decay) -> ArrayRef {
-    WordState::merge_earlier(states, partitions, decay.create_merger())
+    match decay.skips_null_steps {
+        true => WordState::merge_earlier(states, partitions, decay.create_stepped_merger()),
+        false => WordState::merge_earlier(states, partitions, decay.create_merger()),
+    }
 }
 
 fn create_aggregate(name: &str, data_type: &DataType) -> Result<AggregateFunctionExpr> {
