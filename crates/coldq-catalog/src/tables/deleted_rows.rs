@@ -123,3 +123,24 @@ impl SelectedRows {
         Ok(deletions)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One step for each row would take over an hour.
+    #[test]
+    fn deleting_a_long_run_takes_no_time_for_each_row() {
+        const ROW_COUNT: u64 = 100_000_000_000;
+        let create_file = |key: &str, row_count| DataFile { key: key.into(), row_count, ..DataFile::default() };
+        let (files, mut positions) = ([create_file("a", 7), create_file("b", ROW_COUNT)], RoaringTreemap::new());
+        positions.insert_range(8..7 + ROW_COUNT);
+        let rows = SelectedRows { bitmaps: vec![positions], ..SelectedRows::default() };
+
+        let deletions = rows.divide_among_files(files.iter(), &PositionGaps::default()).unwrap();
+
+        let row_numbers = decode_bitmap(deletions["b"].bitmap.as_ref().unwrap()).unwrap();
+        assert_eq!((row_numbers.min(), row_numbers.max()), (Some(1), Some(ROW_COUNT - 1)));
+        assert_eq!((row_numbers.len(), deletions.len()), (ROW_COUNT - 1, 1));
+    }
+}
