@@ -29,7 +29,6 @@ def clocks(cloud, tmp_path_factory):
     "condition",
     [
         "clock < '08:00:00'",
-        "hour(DATE '2026-01-01' + clock) = 5",
         "clock = plain",
         "(SELECT avg(clock) FROM t) < '08:00:00'",
         "clock = text[:8]",
@@ -57,6 +56,7 @@ def test_a_zoned_time_meets_no_time_of_the_session_zone(clocks, condition):
         "CASE WHEN u NOTNULL THEN clock END = parent.clock",
         "clock IN (SELECT lag(clock, 1, clock) OVER () FROM t UNION ALL SELECT NULL)",
         "hour((DATE '2026-01-01' + clock::TIME) AT TIME ZONE 'UTC') = 5",
+        "hour(DATE '2026-01-01' + clock) = 5",
         "hour(DATE '2026-01-01' + plain) = hour(clock)",
     ],
 )
@@ -163,3 +163,39 @@ def test_intersect_and_except_have_the_time_type_of_their_first_stored_column(ti
 def test_long_chain_of_except_on_times_stays_within_the_operator_limit(times):
     sql = "SELECT plain FROM t" + " EXCEPT SELECT TIME '11:00:00'" * 30
     assert read_values(times, NEW_YORK + sql) == [time(10)]
+
+
+@pytest.mark.parametrize("function", ["max", "first_value", "mode"])
+@pytest.mark.parametrize(
+    "frame",
+    ["RANGE INTERVAL 1 MONTH PRECEDING", "ROWS 1 PRECEDING EXCLUDE TIES", "RANGE '1 month' PRECEDING EXCLUDE TIES"],
+)
+def test_windows_keep_types_in_every_frame(clocks, function, frame):
+    sql = f"""SELECT {function}({{}}) OVER (ORDER BY day {frame}) {{}}
+        FROM (SELECT *, DATE '2026-01-05' + rowid::INTEGER AS day FROM t)"""
+    assert read_values(clocks, sql.format("u", f"= '{ORDER_ID.upper()}'")) == [True]
+    with pytest.raises(CommandError, match="TIME WITH TIME ZONE"):
+        clocks.run_query(sql.format("clock", "< '11:00:00+02'"))
+
+
+DAYS = "(SELECT *, DATE '2026-01-05' AS day FROM t)"
+
+
+@pytest.mark.parametrize("setting", ["SET TimeZone = 'UTC';", NEW_YORK])
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT day + clock, clock + day, day + plain, day + clock::TIME, DATE 'infinity' + clock FROM {DAYS}",
+        f"SELECT (day + clock) AT TIME ZONE 'Asia/Tokyo', day + parent.clock + INTERVAL 1 DAY FROM {DAYS}",
+        f"SELECT day + clock, max(day) + min(clock) FROM {DAYS} GROUP BY day + clock",
+        f"SELECT (SELECT day + clock), list_transform([clock], lambda x: day + x)[1] FROM {DAYS}",
+        f"SELECT day + list_transform([clock], lambda x: x)[1], list_transform([plain], lambda x: day + x) FROM {DAYS}",
+        f"WITH c AS (SELECT day, max(clock) AS clock FROM {DAYS} GROUP BY day) SELECT c.day + d.clock FROM c, c d",
+        f"SELECT column_type FROM (DESCRIBE SELECT day + clock FROM {DAYS})",
+        f"SELECT count(*) FROM {DAYS} WHERE day + clock = TIMESTAMPTZ '2026-01-05 10:00:00+00'",
+    ],
+)
+def test_a_date_and_a_zoned_time_add_up_to_an_instant(clocks, setting, query):
+    sql = f"{setting} SELECT COLUMNS(*)::VARCHAR FROM ({query})"
+    expected = duckdb.connect().execute(f"CREATE TABLE t AS {ROW}; {sql}").fetchall()
+    assert [tuple(column[0].as_py() for column in clocks.run_query(sql).table.columns)] == expected

@@ -210,7 +210,7 @@ impl Connection {
             for (name, own_view) in own_views {
                 let view = views.get_mut(&format_key(name)).expect("the merged version has each view");
                 if !matches!(view.source, PartitionSource::Error(_)) {
-                    view.source = own_view.source;
+                    (view.source, view.reads_uuids) = (own_view.source, own_view.reads_uuids);
                 }
             }
         }

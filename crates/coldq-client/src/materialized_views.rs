@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use coldq_catalog::{
     DatasetVersion, NULL_VALUE, PartitionRange, PartitionStates, StoredPartitions, VALUE_RANGE, ViewContext,
 };
+use coldq_planner::TYPE_RULES;
 use coldq_scan::{ParquetTable, open_tables};
 use coldq_sql::{MaterializedView, PartitionSource, ViewAnalysis, ViewInput};
 use datafusion::common::ScalarValue;
@@ -34,7 +35,8 @@ impl ViewState {
     pub fn format_partitions(&self, range: &PartitionRange) -> String {
         let format_value = |value: i128| {
             let number = ScalarValue::from(value as i64);
-            let date = (self.analysis.partition_type == DataType::Date32).then(|| number.cast_to(&DataType::Date32));
+            let is_date = self.analysis.column_types[self.analysis.partition_column_index] == DataType::Date32;
+            let date = is_date.then(|| number.cast_to(&DataType::Date32));
             date.and_then(std::result::Result::ok).unwrap_or(number).to_string()
         };
         let (first, last) = (range.start, range.end.min(NULL_VALUE) - 1);
@@ -66,7 +68,7 @@ impl Connection {
         let analysis = {
             let (name, view, version) = (name.to_owned(), view.clone(), version.clone());
             let tables = open_tables(&self.cloud.store, &version);
-            run_on_planning_thread(async move || Ok(view.analyze_view(&name, &version, tables))).await?
+            run_on_planning_thread(async move || Ok(view.analyze_view(&name, &version, tables, TYPE_RULES))).await?
         };
         let analysis = match analysis {
             Ok(analysis) => analysis,
@@ -119,7 +121,9 @@ impl Connection {
                     None => match self.load_view_state(version, (&name, &view)).await? {
                         Ok(ViewState { stored, partitions, .. }) => PartitionSource::Mixed {
                             stored_table: (stored.table.clone().filter(|_| partitions.has_valid_partition()))
-                                .map(|table| Arc::new(ParquetTable::new(self.cloud.store.clone(), &name, table)) as _),
+                                .map(|table| ParquetTable::new(self.cloud.store.clone(), &name, table))
+                                // The view's query decides the substituted types, and its files do not.
+                                .map(|table| Arc::new(table.with_substitutions(Vec::new())) as _),
                             computed_ranges: partitions.list_invalid_ranges(),
                         },
                         Err(cause) => PartitionSource::Error(cause),

@@ -191,6 +191,7 @@ impl Connection {
     async fn plan_statement(self, mut input: PlanningInput, initial_usage: Usage) -> Result<PreparedStatement> {
         input.options.sql.original_schemas = input.snapshot.original_schemas.clone();
         input.options.sql.reads_uuids = input.snapshot.reads_uuids;
+        input.options.sql.type_rules = coldq_planner::TYPE_RULES;
         input.options.sql.shared = input.snapshot.shared.clone();
         input.options.sql.now_microseconds.get_or_insert(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
         input.options.plan.cost_model = self.cost_model;

@@ -22,4 +22,5 @@ pub use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
 pub use coldq_protocol::schedule::MAX_EXCHANGE_LEVEL_COUNT;
 pub use distribute::partitioning::{CellPlacement, FragmentInspector, Partitioning, SortColumn};
 pub use estimate::{LowEstimate, QueryEstimate};
+pub use logical::TYPE_RULES;
 pub use query::{DistributedPlan, PlanOptions, plan_query, plan_query_into, plan_single_partition};

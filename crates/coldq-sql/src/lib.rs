@@ -18,6 +18,7 @@ mod session;
 mod statement;
 mod table_name;
 mod text;
+mod type_rules;
 
 pub use attached_catalogs::{AttachedNames, MergedCatalogs, check_catalog_name, format_stored_view};
 pub use binder::REPEATED_WORK_TABLE_SUFFIX;
@@ -38,3 +39,4 @@ pub use statement::{
 };
 pub use table_name::TableName;
 pub use text::{is_complete_sql, quote_name, split_statements, trim_leading_comments};
+pub use type_rules::{LeafMasks, ResolvedPlan, TypeRules};

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coldq_catalog::{DatasetVersion, Materialization, PartitionRange};
+use coldq_encoding::SubstitutedType;
 use coldq_functions::kernels::calendar::get_zone_rules_version;
 use coldq_functions::types::format_type;
 use datafusion::arrow::datatypes::DataType;
@@ -15,7 +16,8 @@ use crate::binder::Binder;
 use crate::definitions::Definitions;
 use crate::overloads::Resolver;
 use crate::parser::SAMPLE_MARKER;
-use crate::{References, SqlOptions, Tables};
+use crate::type_rules::AddedTimes;
+use crate::{References, SqlOptions, Tables, TypeRules};
 
 /// Raise it in each release that changes the rows that some query gives for the same files, or how a view's rows are
 /// stored. All stored partitions are then computed again. The parts of `table optimize` stay valid.
@@ -25,7 +27,11 @@ const SEMANTICS_REVISION: u32 = 1;
 pub struct MaterializedView {
     pub materialization: Materialization,
     /// The tables and views that it reads, directly or not.
-    pub(crate) input_names: BTreeSet<String>,
+    input_names: BTreeSet<String>,
+    /// The same without those that it reads only through other materialized views.
+    pub(crate) own_input_names: BTreeSet<String>,
+    /// See [`SqlOptions::reads_uuids`].
+    pub reads_uuids: bool,
     /// The statements of the view, and of the views and macros that it uses.
     statements: Vec<String>,
     pub source: PartitionSource,
@@ -57,7 +63,7 @@ pub struct ViewAnalysis {
     pub definitions: Vec<String>,
     pub inputs: Vec<ViewInput>,
     pub partition_column_index: usize,
-    pub partition_type: DataType,
+    pub column_types: Vec<DataType>,
 }
 
 /// Fails if the rows may change although no table or definition does. The binder refuses `now()`, and finds no saved result.
@@ -80,6 +86,12 @@ fn check_references(references: &References) -> Result<()> {
     plan_err!("a materialized view cannot depend on {input}")
 }
 
+fn has_uuid_table(version: &DatasetVersion, names: &BTreeSet<String>) -> bool {
+    let mut columns =
+        names.iter().filter_map(|name| version.find_table(name)).flat_map(|table| table.list_substitutions());
+    columns.any(|column| column.types.contains(&Some(SubstitutedType::Uuid)))
+}
+
 impl MaterializedView {
     /// Returns the materialized views of `version` among `names`, without stored partitions.
     pub fn select_views(version: &DatasetVersion, names: &BTreeSet<String>) -> BTreeMap<String, Self> {
@@ -91,8 +103,18 @@ impl MaterializedView {
                 Ok(selected) => (selected, PartitionSource::Query),
                 Err(error) => (Default::default(), PartitionSource::Error(error.find_root().message().into_owned())),
             };
-            let (materialization, input_names) = (materialization.clone(), references.table_names);
-            (name.clone(), Self { materialization, input_names, statements, source })
+            let mut own_views = version.views.clone();
+            own_views.retain(|other, _| other == name || !version.materializations.contains_key(other));
+            let (_, own_references) = reader.select_definitions(own_views, version.macros.clone()).unwrap_or_default();
+            let view = Self {
+                materialization: materialization.clone(),
+                reads_uuids: has_uuid_table(version, &references.table_names),
+                input_names: references.table_names,
+                own_input_names: own_references.table_names,
+                statements,
+                source,
+            };
+            (name.clone(), view)
         };
         version.materializations.iter().filter(|(name, _)| names.contains(*name)).map(create_view).collect()
     }
@@ -102,11 +124,17 @@ impl MaterializedView {
     }
 
     /// Binds the view `name`, which is `self`, down to `tables`. The result does not depend on any stored partition.
-    pub fn analyze_view(&self, name: &str, version: &DatasetVersion, tables: Tables) -> Result<ViewAnalysis> {
+    pub fn analyze_view(
+        &self,
+        name: &str,
+        version: &DatasetVersion,
+        tables: Tables,
+        type_rules: TypeRules,
+    ) -> Result<ViewAnalysis> {
         if let PartitionSource::Error(message) = &self.source {
             return plan_err!("{message}");
         }
-        let mut options = SqlOptions::default();
+        let mut options = SqlOptions { type_rules, ..SqlOptions::default() };
         options.shared.materialized_views = Self::select_views(version, &self.input_names);
         let inner_views = options.shared.materialized_views.iter().map(|(name, view)| (name.as_str(), view));
         let describe_settings = |(name, view): (&str, &Self)| {
@@ -117,15 +145,19 @@ impl MaterializedView {
         let mut definitions = Definitions::default();
         definitions.add_shared_statements(&self.statements)?;
         let shared = definitions.shared.as_deref().ok_or_else(|| plan_datafusion_err!("the view has no statement"))?;
-        let resolver = Resolver { time_zone: "UTC", now_microseconds: None };
-        let bound = Binder::new(&resolver, &tables, &options, shared).bind_partitions(name, self, None)?;
-        let types = bound.list_column_types();
-        texts.extend(types.iter().map(format_type));
+        // `version` may have opened the tables since `self` was selected.
+        let view = Self { reads_uuids: has_uuid_table(version, &self.input_names), ..self.clone() };
+        let bound = AddedTimes::bind_until_settled(|added_times| {
+            let resolver = Resolver { time_zone: "UTC", now_microseconds: None, added_times };
+            Binder::new(&resolver, &tables, &options, shared).bind_partitions(name, &view, None)
+        })?;
+        let column_types = bound.list_column_types();
+        texts.extend(column_types.iter().map(format_type));
         texts.extend([SEMANTICS_REVISION.to_string(), get_zone_rules_version().to_owned()]);
         Ok(ViewAnalysis {
             definitions: texts,
             partition_column_index: bound.partition_column_index,
-            partition_type: types[bound.partition_column_index].clone(),
+            column_types,
             inputs: bound.inputs,
         })
     }

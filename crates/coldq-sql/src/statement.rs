@@ -15,6 +15,7 @@ use crate::definitions::Definitions;
 use crate::overloads::Resolver;
 use crate::parser::{self, list_positional_parameters, parse_query, parse_statements};
 use crate::session::SessionDefinitions;
+use crate::type_rules::{AddedTimes, TypeRules};
 use crate::{AttachedNames, MaterializedView};
 
 /// The tables that a statement may read, by name. Names match without regard to case.
@@ -74,6 +75,7 @@ pub struct SqlOptions {
     pub original_schemas: BTreeMap<String, SchemaRef>,
     /// True if some table of the statement has UUIDs, so that two different texts may both equal one value.
     pub reads_uuids: bool,
+    pub type_rules: TypeRules,
     pub shared: SharedDefinitions,
     pub session: SessionDefinitions,
     /// True if other statements of the text use some of `positional_parameters`.
@@ -109,6 +111,7 @@ impl Default for SqlOptions {
             now_microseconds: None,
             original_schemas: BTreeMap::new(),
             reads_uuids: false,
+            type_rules: TypeRules::default(),
             shared: SharedDefinitions::default(),
             session: SessionDefinitions::default(),
             allows_unused_parameters: false,
@@ -157,7 +160,6 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
     definitions.add_shared_statements(&options.shared.statements)?;
     let time_zone = definitions.time_zone.unwrap_or(Zone::parse(&options.time_zone)?.get_name());
     let now_microseconds = options.now_microseconds.unwrap_or_else(|| chrono::Utc::now().timestamp_micros());
-    let resolver = Resolver { time_zone, now_microseconds: Some(now_microseconds) };
     let statement = match statement {
         parser::Statement::Query(statement) | parser::Statement::Setting(statement) => statement,
         parser::Statement::Definition { name, .. } => return plan_err!("no query follows the definition of `{name}`"),
@@ -171,8 +173,10 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
         }
         other => (other, None),
     };
-    let BoundQuery { plan, column_names, is_for_pivot_values } =
-        bind_statement(&statement, Binder::new(&resolver, tables, options, &definitions))?;
+    let BoundQuery { plan, column_names, is_for_pivot_values } = AddedTimes::bind_until_settled(|added_times| {
+        let resolver = Resolver { time_zone, now_microseconds: Some(now_microseconds), added_times };
+        bind_statement(&statement, Binder::new(&resolver, tables, options, &definitions))
+    })?;
     let query = PlannedQuery { plan, column_names, time_zone: time_zone.to_owned() };
     Ok(match explain_analyze {
         Some(is_analyze) => PlannedStatement::Explain { query, is_analyze },

@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use coldq_catalog::{ComputedPartitions, DatasetVersion, PartitionRange, StoredPartitions, VALUE_RANGE};
-use coldq_encoding::get_storage_schema;
+use coldq_encoding::{get_storage_schema, list_leaf_types};
 use coldq_sql::{MaterializedView, quote_name};
 use coldq_write::FileSink;
 use itertools::Itertools;
@@ -56,7 +56,10 @@ impl Connection {
         });
         options.sql.time_zone.clone_from(&materialization.time_zone);
         let column_name = &materialization.partition_column;
-        let sink = FileSink { partition_columns: vec![column_name.clone()], ..self.create_file_sink() };
+        // A reader gets the rows in any case, so they must not be refused for other text in a UUID column.
+        let text_leaf_indices = (0..state.analysis.column_types.iter().flat_map(list_leaf_types).count()).collect();
+        let sink =
+            FileSink { partition_columns: vec![column_name.clone()], text_leaf_indices, ..self.create_file_sink() };
         let query = format!("FROM {} ORDER BY {}", quote_name(name), quote_name(column_name));
         let sql = label_query(&format!("refresh the partitions {label}"), &query);
         Ok((self.prepare_query(&sql, &options, Some(version), Some(&sink), watcher).await?, sink))

@@ -17,8 +17,8 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("mark_zoned_times", |arguments| arguments.get_array(0)),
     // Shows the planner that the text in its argument is no longer a UUID. Times keep their marks.
     ("unmark_uuids", |arguments| arguments.get_array(0)),
-    // Shows the planner that its argument is read as a time of the session's zone.
-    ("mark_local_time", |arguments| arguments.get_array(0)),
+    // Shows the planner a time that is added to a date, its ID, and whether the binder has taken it for zoned.
+    ("mark_added_time", |arguments| arguments.get_array(0)),
     // Shows the planner that its first argument is zoned if the second is.
     ("copy_marks", |arguments| arguments.get_array(0)),
     ("normalize_uuids", normalize_uuids),

@@ -43,6 +43,7 @@ use local_time_bounds::AddLocalTimeBounds;
 use materialized_tables::{filter_bodies, prune_bodies};
 use row_order::{add_window_sorts, limit_scans, remove_unobservable_tie_breakers, remove_unused_element_indices};
 use simplification::SimplifySafeExpressions;
+pub use substituted_types::TYPE_RULES;
 pub(crate) use substituted_types::apply_substituted_types;
 
 pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {

@@ -454,7 +454,7 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
     }
 
     fn add_keys_to_filter(&mut self, input: &LogicalPlan, predicate: &Expr, columns: &[Column]) -> Result<KeyedPlan> {
-        let (references_below, reads_uuids) = (self.list_references(input), self.binder.options.reads_uuids);
+        let (references_below, reads_uuids) = (self.list_references(input), self.binder.reads_uuids);
         let find_equal_value = |column: &Column| {
             let is_reference = |expr: &Expr| matches!(expr, Expr::OuterReferenceColumn(_, other) if other == column);
             split_conjunction(predicate).into_iter().find_map(|conjunct| {

@@ -2,6 +2,9 @@
 //!
 //! Invariant: its rows and their order do not depend on which partitions are stored. They ascend by the partition
 //! column, and within a partition they have the query's order, which is also that of the stored files.
+//!
+//! Nor do its types. The query's UUIDs and zoned times are resolved first, in the view's time zone, so the partitions are
+//! chosen, computed and stored as plain text and times. The union then gets the types of the query's columns.
 
 use coldq_catalog::{NULL_VALUE, PartitionRange, VALUE_RANGE};
 use coldq_functions::kernels::calendar::Zone;
@@ -9,18 +12,19 @@ use coldq_functions::types::format_type;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, lit};
 use itertools::Itertools;
 
 use super::partition_keys::PartitionRestrictor;
 use super::row_order::RowOrder;
-use super::{Binder, Relation, is_same_name, plan};
-use crate::overloads::{Resolver, Typed};
-use crate::{MaterializedView, PartitionSource, ViewInput};
+use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
+use crate::overloads::{Resolver, Typed, mark_explicit_cast};
+use crate::{LeafMasks, MaterializedView, PartitionSource, ViewInput};
 
 /// The rows of some partitions of a view, from its query.
 pub(crate) struct BoundPartitions {
     relation: Relation,
+    column_masks: Vec<LeafMasks>,
     pub partition_column_index: usize,
     pub inputs: Vec<ViewInput>,
 }
@@ -72,6 +76,22 @@ fn complement_ranges(ranges: &[PartitionRange]) -> Vec<PartitionRange> {
         .collect()
 }
 
+/// Gives the plain `value` of column `name` the types in `masks`, and no others.
+fn mark_types(value: Typed, name: &str, masks: LeafMasks) -> Result<Typed> {
+    let mut value = mark_explicit_cast(value)?;
+    for (kernel_name, mask) in [("mark_uuids", masks.uuid_mask), ("mark_zoned_times", masks.zoned_time_mask)] {
+        if let Some(mask) = mask {
+            let data_type = value.data_type.clone();
+            value = Typed::call_unevaluated(
+                kernel_name,
+                [value, Typed::from_text(mask), Typed::from_text(name)],
+                data_type,
+            )?;
+        }
+    }
+    Ok(value)
+}
+
 impl Binder<'_> {
     /// Binds the query of the shared view `name` in its own time zone, for the partitions in `ranges` or for all.
     pub(crate) fn bind_partitions(
@@ -81,13 +101,34 @@ impl Binder<'_> {
         ranges: Option<&[PartitionRange]>,
     ) -> Result<BoundPartitions> {
         let time_zone = Zone::parse(&view.materialization.time_zone)?.get_name();
-        let resolver = Resolver { time_zone, now_microseconds: None };
+        let resolver = Resolver { time_zone, now_microseconds: None, ..self.resolver.clone() };
         let mut binder = Binder::new(&resolver, self.tables, self.options, self.definitions);
         (binder.name_count, binder.expanded_node_count) = (self.name_count, self.expanded_node_count);
+        binder.reads_uuids = view.reads_uuids;
         let bound = binder.bind_restricted_query(name, view, ranges);
         (self.name_count, self.expanded_node_count) = (binder.name_count, binder.expanded_node_count);
         self.materialized_tables.append(&mut binder.materialized_tables);
         bound
+    }
+
+    /// Applies [`crate::TypeRules::resolve_types`] to `relation` and to the shared plans that it reads.
+    fn resolve_types(&mut self, relation: Relation) -> Result<(Relation, Vec<LeafMasks>)> {
+        let relation = self.rename_columns(relation)?;
+        let (mut plan, masks) = (self.options.type_rules.resolve_types)(
+            self.attach_shared_bodies(relation.plan)?,
+            self.resolver.time_zone,
+        )?;
+        while let LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)) = &plan {
+            let entry = self.materialized_tables.iter_mut().find(|(id, ..)| *id == table.id());
+            entry.expect("the table was attached").2 = (**table.body()).clone();
+            plan = (**table.continuation()).clone();
+        }
+        let find_masks = |column: &ScopeColumn| {
+            let column = column.value.expr.try_as_col().expect("each value was renamed");
+            Result::<_>::Ok(masks[plan.schema().index_of_column(column)?].clone())
+        };
+        let column_masks = relation.columns.iter().map(find_masks).try_collect()?;
+        Ok((Relation { plan, ..relation }, column_masks))
     }
 
     fn bind_restricted_query(
@@ -98,13 +139,14 @@ impl Binder<'_> {
     ) -> Result<BoundPartitions> {
         let views = &self.definitions.tables;
         let index = views.iter().position(|other| other.alias.name.value == name).expect("the view is defined");
-        for input in views[..index].iter().filter(|other| view.input_names.contains(&other.alias.name.value)) {
+        for input in views[..index].iter().filter(|other| view.own_input_names.contains(&other.alias.name.value)) {
             self.bind_shared_view(input, &views[index].query)?;
         }
         let mut relation = self.bind_query(&views[index].query)?.apply_alias(Some(&views[index].alias))?;
         for column in relation.columns.iter_mut().filter(|column| column.value.data_type == DataType::Null) {
             column.value = self.resolver.prepare_result(&column.value)?;
         }
+        let (relation, column_masks) = self.resolve_types(relation)?;
         let column_name = &view.materialization.partition_column;
         let partition_column_index =
             (relation.columns.iter().position(|column| is_same_name(&column.name, column_name)))
@@ -129,7 +171,7 @@ impl Binder<'_> {
             plan_datafusion_err!("the partitions of `{column_name}` cannot be computed separately: {cause}")
         })?;
         let relation = Relation { plan: restricted.plan, ..relation };
-        Ok(BoundPartitions { relation, partition_column_index, inputs: restricted.inputs })
+        Ok(BoundPartitions { relation, column_masks, partition_column_index, inputs: restricted.inputs })
     }
 
     pub(super) fn bind_materialized_view(&mut self, name: &str, view: &MaterializedView) -> Result<Relation> {
@@ -140,7 +182,7 @@ impl Binder<'_> {
             }
             PartitionSource::Error(message) => return plan_err!("{message}"),
         };
-        let BoundPartitions { relation: computed, partition_column_index, .. } =
+        let BoundPartitions { relation: computed, column_masks, partition_column_index, .. } =
             self.bind_partitions(name, view, ranges)?;
         let is_sorted = computed.order.requested_key_count > 0;
         let mut stored = match stored_table {
@@ -162,13 +204,20 @@ impl Binder<'_> {
                 let Typed { expr, data_type, .. } = &stored.columns[partition_column_index].value;
                 let condition = ranges.map(|ranges| test_partitions(expr, data_type, &complement_ranges(ranges)));
                 stored.plan = plan::filter(stored.plan, condition.transpose()?)?;
-                let united = self.unite(vec![stored, computed], false)?;
-                let partition_order = RowOrder::from_values([united.columns[partition_column_index].value.clone()]);
-                Relation { order: partition_order.break_ties(united.order), ..united }
+                self.unite(vec![stored, computed], false)?
             }
         };
+        // Positions alone order stored rows, and let a `LIMIT` stop their scan. But an enclosing materialized view is only
+        // valid with the partition column among the keys.
+        if ranges != Some(&[]) || self.resolver.is_in_materialized_view() {
+            let partition_order = RowOrder::from_values([relation.columns[partition_column_index].value.clone()]);
+            relation.order = partition_order.break_ties(relation.order);
+        }
         relation.order.requested_key_count = if is_sorted { relation.order.keys.len() } else { 0 };
-        relation.columns.iter_mut().for_each(|column| column.table_name = Some(name.to_owned()));
+        for (column, masks) in relation.columns.iter_mut().zip_eq(column_masks) {
+            column.table_name = Some(name.to_owned());
+            column.value = mark_types(column.value.clone(), &column.name, masks)?;
+        }
         self.rename_columns(relation)
     }
 }

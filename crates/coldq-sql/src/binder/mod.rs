@@ -143,6 +143,8 @@ pub(crate) struct Binder<'a> {
     tables: &'a Tables,
     options: &'a SqlOptions,
     definitions: &'a Definitions,
+    /// See [`SqlOptions::reads_uuids`]. The query of a materialized view has its own.
+    reads_uuids: bool,
     name_count: usize,
     expanded_node_count: usize,
     /// The number of macros and lambdas that enclose the expression being bound.
@@ -202,6 +204,7 @@ impl<'a> Binder<'a> {
             tables,
             options,
             definitions,
+            reads_uuids: options.reads_uuids,
             name_count: 0,
             expanded_node_count: 0,
             expansion_depth: 0,
@@ -225,6 +228,7 @@ impl<'a> Binder<'a> {
         let result = self.bind_after_definitions(query);
         let is_for_pivot_values = self.pivot_value_query.is_some();
         let relation = self.pivot_value_query.take().map_or(result, Ok)?;
+        self.inspect_added_times(&relation, 0)?;
         let is_sorted = relation.order.requested_key_count > 0
             || (self.options.preserves_row_order && !row_order::is_streamed_in_order(&relation.plan));
         let relation = if is_sorted { self.sort_result(relation)? } else { relation };

@@ -79,7 +79,8 @@ pub(super) fn has_subquery(node: &impl ast::Visit) -> bool {
 impl Binder<'_> {
     #[recursive::recursive]
     pub(super) fn bind_query(&mut self, query: &ast::Query) -> Result<Relation> {
-        let common_table_count = self.common_tables.len();
+        let (common_table_count, operand_count) =
+            (self.common_tables.len(), self.resolver.added_times.operand_count.get());
         self.bind_common_tables(query, &query.body)?;
         let relation = match (&*query.body, &query.order_by) {
             (ast::SetExpr::Select(select), order_by) => self.bind_select(select, order_by.as_ref())?,
@@ -89,7 +90,22 @@ impl Binder<'_> {
             }
         };
         self.common_tables.truncate(common_table_count);
+        self.inspect_added_times(&relation, operand_count)?;
         self.limit_relation(relation, query)
+    }
+
+    /// `operand_count` is that of the statement before `relation` was bound. Each query is inspected, since the final plan
+    /// lacks one that `DESCRIBE` or `information_schema` only describes.
+    pub(super) fn inspect_added_times(&self, relation: &Relation, operand_count: usize) -> Result<()> {
+        let added_times = &self.resolver.added_times;
+        if added_times.operand_count.get() > operand_count {
+            let values = relation.columns.iter().map(|column| &column.value);
+            let values = values.chain(relation.order.keys.iter().map(|key| &key.value));
+            let outputs = values.enumerate().map(|(index, value)| value.expr.clone().alias(index.to_string()));
+            let plan = self.attach_shared_bodies(plan::project(relation.plan.clone(), outputs)?)?;
+            added_times.inspect_plan(&self.options.type_rules, plan);
+        }
+        Ok(())
     }
 
     #[recursive::recursive]

@@ -159,7 +159,7 @@ impl Binder<'_> {
         let count_operators = || inputs.iter().map(|input| plan::list_nodes(&input.plan).len()).sum::<usize>();
         let has_local_times =
             has_times && self.resolver.time_zone != UTC && count_operators() <= MAX_COPIED_OPERATOR_COUNT;
-        let inputs = if self.options.reads_uuids || has_local_times { self.share_uuid_types(inputs)? } else { inputs };
+        let inputs = if self.reads_uuids || has_local_times { self.share_uuid_types(inputs)? } else { inputs };
         let (names, rows) = self.align_inputs(&inputs, false)?;
         let mut sides = Vec::new();
         for (input, row) in inputs.into_iter().zip(rows) {

@@ -2,8 +2,8 @@
 
 use coldq_functions::kernels::calendar::{MICROSECONDS_PER_DAY, NANOSECONDS_PER_DAY};
 use coldq_functions::types::{
-    BIGINT, DATE, DOUBLE, INTERVAL, MAX_DECIMAL_PRECISION, MAX_NARROW_PRECISION, TIME, TIMESTAMP, UTC,
-    create_decimal_type, get_decimal_shape, is_integer, is_zoned,
+    BIGINT, DATE, DOUBLE, INTERVAL, MAX_DECIMAL_PRECISION, MAX_NARROW_PRECISION, TIMESTAMP, UTC, create_decimal_type,
+    create_zoned_type, get_decimal_shape, is_integer, is_zoned,
 };
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue};
@@ -177,14 +177,18 @@ impl Resolver {
                 let finite_date = left.apply("finite_or_null", [], DATE)?;
                 let days = self.cast(&finite_date.read_ticks()?, &BIGINT)?;
                 let midnight = self.calculate(&days, Multiply, &Typed::from_value(MICROSECONDS_PER_DAY))?;
-                let is_unmarked = self.time_zone == UTC || right.expr.as_literal().is_some();
-                let time = if is_unmarked { right.clone() } else { right.apply("mark_local_time", [], TIME)? };
-                let sum = self.calculate(&midnight, Add, &time.relabel(BIGINT)?)?.relabel(TIMESTAMP)?;
+                // A zoned time is read in UTC, so its sum has the ticks of the instant.
+                let (time, is_zoned) = self.added_times.mark_operand(right)?;
+                let sum_type = if is_zoned { create_zoned_type(TimeUnit::Microsecond) } else { TIMESTAMP };
+                let sum = self.calculate(&midnight, Add, &time.relabel(BIGINT)?)?.relabel(sum_type.clone())?;
                 if finite_date.expr == left.expr {
                     return Ok(Some(sum));
                 }
                 let is_infinite = self.call_function("isinf", std::slice::from_ref(left))?.expr;
-                let infinity = (is_infinite.and(right.expr.clone().is_not_null()), self.cast(left, &TIMESTAMP)?);
+                let infinity = (
+                    is_infinite.and(right.expr.clone().is_not_null()),
+                    self.cast(left, &TIMESTAMP)?.relabel(sum_type)?,
+                );
                 self.create_case(vec![infinity], Some(sum))?
             }
             (Date32, Add | Subtract, Interval(_)) => self.shift_time(&self.cast(left, &TIMESTAMP)?, operator, right)?,

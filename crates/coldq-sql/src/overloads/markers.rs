@@ -52,7 +52,7 @@ pub(super) fn has_offset_text(expr: &Expr) -> bool {
 }
 
 /// Keeps a cast visible even if it changes no type, since the planner takes some text for UUIDs, and some times for zoned.
-pub(super) fn mark_explicit_cast(value: Typed) -> Result<Typed> {
+pub(crate) fn mark_explicit_cast(value: Typed) -> Result<Typed> {
     // The offset of `TIME '09:30:00+02'` must stay visible.
     let has_parameter = |node: &Expr| Ok(is_marked_constant(node) && !parses_time_literal(node));
     if value.is_constant() && !value.expr.exists(has_parameter)?

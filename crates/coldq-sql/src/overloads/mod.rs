@@ -20,6 +20,8 @@ mod text_literal;
 mod time;
 mod typed;
 
+use std::rc::Rc;
+
 use coldq_functions::types::format_type;
 use datafusion::common::{DataFusionError, Result, plan_datafusion_err, plan_err};
 use itertools::Itertools;
@@ -27,16 +29,19 @@ use itertools::Itertools;
 pub(crate) use arithmetic::Arithmetic;
 pub(crate) use comparison::flatten_coalesce;
 pub(crate) use list::convert_null_to_list;
-pub(crate) use markers::{has_marked_constant, has_uuid_parameter};
+pub(crate) use markers::{has_marked_constant, has_uuid_parameter, mark_explicit_cast};
 pub(crate) use typed::Typed;
 
+use crate::type_rules::AddedTimes;
+
 /// The settings on which the meaning of an expression depends.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Resolver {
     /// The canonical name of the session's time zone.
     pub time_zone: &'static str,
     /// The value of `now()`. It is `None` in a materialized view.
     pub now_microseconds: Option<i64>,
+    pub added_times: Rc<AddedTimes>,
 }
 
 impl Resolver {

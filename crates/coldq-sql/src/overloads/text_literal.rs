@@ -73,7 +73,7 @@ impl Resolver {
         }
         let text = get_literal_text(value).filter(|text| text.contains(':')).map(Typed::from_text);
         let parse_in_zone = |time_zone, data_type: &DataType| {
-            let parsed = Self { time_zone, ..*self }.cast(text.as_ref()?, data_type).ok()?;
+            let parsed = Self { time_zone, ..self.clone() }.cast(text.as_ref()?, data_type).ok()?;
             parsed.expr.as_literal().cloned()
         };
         let zoned_type = create_zoned_type(TimeUnit::Microsecond);

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use coldq_encoding::{is_substitute, list_leaf_types, parse_uuid};
-use coldq_functions::get_kernel;
 use coldq_functions::kernels::decode_body;
 use coldq_functions::types::{BIGINT, get_element_type};
+use coldq_functions::{count_wrapper_arguments, get_kernel};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, plan_err};
@@ -22,7 +22,7 @@ use super::time_offsets::{OffsetChecks, drops_offset};
 
 /// The kernels that return their first argument. The binder calls them only to inform this pass.
 const MARKER_KERNELS: &[&str] =
-    &["copy_marks", "explicit_cast", "mark_local_time", "mark_uuids", "mark_zoned_times", "unmark_uuids"];
+    &["copy_marks", "explicit_cast", "mark_added_time", "mark_uuids", "mark_zoned_times", "unmark_uuids"];
 /// The kernels whose first argument is an encoded body.
 const BODY_KERNELS: &[&str] = &["list_transform", "list_reduce", "try"];
 
@@ -104,10 +104,12 @@ impl Scope<'_> {
             Expr::ScalarFunction(call) => return self.rewrite_call(call, child_marks),
             // The result of such a call consists of values of its first argument, unless it joins them to one text.
             Expr::AggregateFunction(ref call) if joins_text(&call.params.args) => (expression, Marks::new()),
-            Expr::WindowFunction(ref call) if joins_text(&call.params.args) => (expression, Marks::new()),
-            Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Cast(_) => {
-                (expression, child_marks.swap_remove(0))
+            Expr::WindowFunction(ref call) => {
+                let index = count_wrapper_arguments(call.fun.name(), &call.params.args);
+                let marks = child_marks.get(index).filter(|_| !joins_text(&call.params.args[index..]));
+                (expression, marks.cloned().unwrap_or_default())
             }
+            Expr::AggregateFunction(_) | Expr::Cast(_) => (expression, child_marks.swap_remove(0)),
             _ => return Ok((expression, Marks::new())),
         };
         let is_kept = can_keep_marks(&marks, &expression.get_type(&self.schema)?);
@@ -120,14 +122,19 @@ impl Scope<'_> {
         let get_text = |index: usize| call.args.get(index)?.as_literal()?.try_as_str().flatten();
         let add_mark = |mark: Mark| {
             let flags = get_text(1).unwrap_or_default().chars();
-            merge_marks([marks, &flags.map(|flag| if flag == '1' { mark.clone() } else { Mark::Plain }).collect()])
+            let parse_flag = |flag| match flag {
+                '1' => mark.clone(),
+                '2' => Mark::UuidOrText,
+                _ => Mark::Plain,
+            };
+            merge_marks([marks, &flags.map(parse_flag).collect()])
         };
         let marks = match call.name() {
             "copy_marks" => argument_marks[1].clone(),
             "mark_uuids" => add_mark(Mark::Uuid),
             "mark_zoned_times" => add_mark(Mark::ZonedTime(get_text(2).unwrap_or_default().into())),
             "unmark_uuids" => remove_uuid_marks(marks),
-            "mark_local_time" => self.offset_checks.check_local_time(marks).map(|()| Marks::new())?,
+            "mark_added_time" => self.offset_checks.check_added_time(&call, marks).map(|()| Marks::new())?,
             // After a written cast, `u::VARCHAR` is no longer a UUID.
             _ => Marks::new(),
         };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use coldq_encoding::{SubstitutedType, is_substitute, list_leaf_types};
+use coldq_sql::LeafMasks;
 use datafusion::arrow::datatypes::DataType;
 
 /// Where values are merged, the greatest mark holds.
@@ -87,4 +88,19 @@ pub(super) fn can_keep_marks(marks: &Marks, data_type: &DataType) -> bool {
 
 pub(super) fn find_zoned_column<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> Option<&'a str> {
     marks.into_iter().find_map(|mark| if let Mark::ZonedTime(name) = mark { Some(&**name) } else { None })
+}
+
+/// Returns the masks with which the marker kernels give a plain value the UUIDs and zoned times of `marks`.
+pub(super) fn format_masks(marks: &Marks) -> LeafMasks {
+    let format_mask = |get_flag: fn(&Mark) -> char| {
+        Some(String::from_iter(marks.iter().map(get_flag))).filter(|mask| mask.contains(['1', '2']))
+    };
+    LeafMasks {
+        uuid_mask: format_mask(|mark| match mark {
+            Mark::Uuid => '1',
+            Mark::UuidOrText => '2',
+            _ => '0',
+        }),
+        zoned_time_mask: format_mask(|mark| if matches!(mark, Mark::ZonedTime(_)) { '1' } else { '0' }),
+    }
 }

@@ -7,23 +7,24 @@ mod expressions;
 mod marks;
 mod time_offsets;
 
-use std::collections::HashMap;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use coldq_encoding::SubstitutedTypes;
 use coldq_scan::{ColumnSubstitution, ParquetTable};
-use coldq_sql::PlannedQuery;
+use coldq_sql::{PlannedQuery, ResolvedPlan, TypeRules};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::datasource::source_as_provider;
+use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, Projection, TableScan, Values};
 use itertools::Itertools;
 
 use self::expressions::{Scope, is_marker};
-use self::marks::{Mark, Marks, merge_marks, remove_uuid_marks};
+use self::marks::{Mark, Marks, format_masks, merge_marks, remove_uuid_marks};
 use self::time_offsets::OffsetChecks;
 
 /// The rows that a scan shares with the first input of an enclosing node.
@@ -233,23 +234,59 @@ fn rewrite_expressions(
     Ok((plan, marks))
 }
 
+/// Also returns the marks of each result column. `table_marks` are those of the table that the rows go into, if any.
+fn rewrite_query(plan: &LogicalPlan, table_marks: &[Marks], time_zone: &str) -> Result<(LogicalPlan, ColumnMarks)> {
+    let offset_checks = &OffsetChecks::new(plan, table_marks, time_zone)?;
+    let run_pass = || {
+        let (plan, marks) = PlanRewriter { offset_checks, shared_marks: HashMap::new() }.rewrite_plan(plan.clone())?;
+        if table_marks.is_empty() {
+            return Ok((plan, marks));
+        }
+        let check_column =
+            |scope: &Scope, index: usize, column| scope.check_times(column, &marks[index], &table_marks[index]);
+        Ok((replace_columns(plan, offset_checks, check_column)?, marks))
+    };
+    let result = run_pass();
+    if result.is_ok() && offset_checks.has_checked_cast() { run_pass() } else { result }
+}
+
 /// Also returns the substituted types of each result column, which are `table_types` if the rows go into a table.
 pub(crate) fn apply_substituted_types(
     query: &PlannedQuery,
     table_types: Option<&[SubstitutedTypes]>,
 ) -> Result<(LogicalPlan, Vec<SubstitutedTypes>)> {
-    let offset_checks = &OffsetChecks::new(&query.plan, table_types.unwrap_or_default(), &query.time_zone)?;
-    let run_pass = || {
-        let (plan, marks) =
-            PlanRewriter { offset_checks, shared_marks: HashMap::new() }.rewrite_plan(query.plan.clone())?;
-        let Some(table_types) = table_types else {
-            return Ok((plan, marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect()));
-        };
-        let check_column = |scope: &Scope, index: usize, column| {
-            scope.check_times(column, &marks[index], &Mark::from_types(&table_types[index], &query.column_names[index]))
-        };
-        Ok((replace_columns(plan, offset_checks, check_column)?, table_types.to_vec()))
+    let table_columns = table_types.unwrap_or_default().iter().zip(&query.column_names);
+    let table_marks = table_columns.map(|(types, name)| Mark::from_types(types, name)).collect_vec();
+    let (plan, marks) = rewrite_query(&query.plan, &table_marks, &query.time_zone)?;
+    let list_stored_types = || marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect();
+    Ok((plan, table_types.map_or_else(list_stored_types, <[_]>::to_vec)))
+}
+
+pub const TYPE_RULES: TypeRules = TypeRules { resolve_types, list_zoned_operands };
+
+fn list_zoned_operands(plan: LogicalPlan) -> BTreeSet<u64> {
+    let Some(mut offset_checks) = OffsetChecks::new(&plan, &[], "UTC").ok().filter(|checks| checks.is_enabled) else {
+        return BTreeSet::new();
     };
-    let result = run_pass();
-    if result.is_ok() && offset_checks.has_checked_cast() { run_pass() } else { result }
+    offset_checks.zoned_operand_ids = Some(RefCell::default());
+    // The pass over the whole statement reports any error.
+    let _ = PlanRewriter { offset_checks: &offset_checks, shared_marks: HashMap::new() }.rewrite_plan(plan);
+    offset_checks.zoned_operand_ids.unwrap_or_default().into_inner()
+}
+
+/// The scans of the result show no substituted types, so a later pass leaves it as it is.
+fn resolve_types(plan: LogicalPlan, time_zone: &str) -> Result<ResolvedPlan> {
+    let (plan, marks) = rewrite_query(&plan, &[], time_zone)?;
+    let hide_substitutions = |node: LogicalPlan| {
+        let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
+        let provider = source_as_provider(&scan.source).ok();
+        let table = provider.as_ref().and_then(|provider| provider.downcast_ref::<ParquetTable>());
+        let has_substitution = |table: &&ParquetTable| {
+            table.list_substitutions().iter().flat_map(|column| &column.types).any(Option::is_some)
+        };
+        let Some(table) = table.filter(has_substitution) else { return Ok(Transformed::no(node)) };
+        let source = provider_as_source(Arc::new(table.clone().with_substitutions(Vec::new())));
+        Ok(Transformed::yes(LogicalPlan::TableScan(TableScan { source, ..scan.clone() })))
+    };
+    Ok((plan.transform_up(hide_substitutions)?.data, marks.iter().map(format_masks).collect()))
 }

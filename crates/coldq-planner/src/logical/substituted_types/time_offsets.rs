@@ -12,9 +12,9 @@ use coldq_functions::kernels::calendar::Zone;
 use coldq_functions::kernels::parsing::has_nonzero_offset;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 
 use super::expressions::{Scope, call_with_mask, find_call};
 use super::list_scan_substitutions;
@@ -27,10 +27,12 @@ pub(super) struct OffsetChecks {
     is_utc_session: bool,
     /// The [`Mark::ParsedText`] IDs that have met a zoned time.
     cast_ids: RefCell<BTreeSet<u64>>,
+    /// Set if the pass only collects the result of [`coldq_sql::TypeRules::list_zoned_operands`].
+    pub zoned_operand_ids: Option<RefCell<BTreeSet<u64>>>,
 }
 
 impl OffsetChecks {
-    pub fn new(plan: &LogicalPlan, table_types: &[SubstitutedTypes], time_zone: &str) -> Result<Self> {
+    pub fn new(plan: &LogicalPlan, table_marks: &[Marks], time_zone: &str) -> Result<Self> {
         let is_zoned = |types: &SubstitutedTypes| types.contains(&Some(SubstitutedType::ZonedTime));
         let reads_zoned_time = |node: &LogicalPlan| match node {
             LogicalPlan::TableScan(scan) => {
@@ -38,24 +40,29 @@ impl OffsetChecks {
             }
             _ => super::has_expression(node, |expression| find_call(expression, "mark_zoned_times").is_some()),
         };
-        let is_enabled = table_types.iter().any(is_zoned) || plan.exists(reads_zoned_time)?;
+        let is_enabled = find_zoned_column(table_marks.iter().flatten()).is_some() || plan.exists(reads_zoned_time)?;
         let is_utc_session = Zone::parse(time_zone)?.is_always_utc();
-        Ok(Self { is_enabled, is_utc_session, cast_ids: RefCell::default() })
+        Ok(Self { is_enabled, is_utc_session, cast_ids: RefCell::default(), zoned_operand_ids: None })
     }
 
     pub fn has_checked_cast(&self) -> bool {
         !self.cast_ids.borrow().is_empty()
     }
 
-    /// Takes the marks of a time that is added to a date.
-    pub fn check_local_time(&self, marks: &Marks) -> Result<()> {
-        match find_zoned_column(marks).filter(|_| !self.is_utc_session) {
-            Some(name) => plan_err!(
-                "column `{name}` is stored as TIME WITH TIME ZONE and read in UTC, so it cannot be added to a date in \
-                 another zone; the instant is `(day + {name}::TIME) AT TIME ZONE 'UTC'`"
-            ),
-            None => Ok(()),
+    /// Takes a call of `mark_added_time`, and the marks of its time.
+    pub fn check_added_time(&self, call: &ScalarFunction, marks: &Marks) -> Result<()> {
+        let is_zoned = find_zoned_column(marks).is_some();
+        match (&self.zoned_operand_ids, call.args[1].as_literal()) {
+            (Some(ids), Some(&ScalarValue::UInt64(id))) => ids.borrow_mut().extend(id.filter(|_| is_zoned)),
+            _ if call.args[2] == lit(is_zoned) => {}
+            _ => {
+                return plan_err!(
+                    "a column that is stored as TIME WITH TIME ZONE cannot be added to a date here; the instant is \
+                     `(day + time::TIME) AT TIME ZONE 'UTC'`"
+                );
+            }
         }
+        Ok(())
     }
 }
 

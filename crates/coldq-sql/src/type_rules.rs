@@ -1,0 +1,85 @@
+//! What the binder asks the planner about UUIDs and zoned times, which it sees only as text and `TIME`.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::rc::Rc;
+
+use coldq_functions::types::TIME;
+use datafusion::common::Result;
+use datafusion::logical_expr::LogicalPlan;
+
+use crate::overloads::Typed;
+
+/// Each binding settles at least the first operand that the previous one had wrong.
+const MAX_BINDING_COUNT: usize = 32;
+
+/// The substituted types of a column, as the masks of two kernels. Each is `None` if no leaf has that type.
+#[derive(Debug, Clone, Default)]
+pub struct LeafMasks {
+    /// For `mark_uuids`.
+    pub uuid_mask: Option<String>,
+    /// For `mark_zoned_times`.
+    pub zoned_time_mask: Option<String>,
+}
+
+/// A plan of plain text and times, which needs nothing more for its UUIDs and zoned times, and the masks of its columns.
+pub type ResolvedPlan = (LogicalPlan, Vec<LeafMasks>);
+
+/// The default is right only for tables without those types.
+#[derive(Debug, Clone, Copy)]
+pub struct TypeRules {
+    /// Takes a plan and its time zone. The result has the same columns and rows.
+    pub resolve_types: fn(LogicalPlan, &str) -> Result<ResolvedPlan>,
+    /// Returns the IDs of the calls of `mark_added_time` whose time is zoned.
+    pub list_zoned_operands: fn(LogicalPlan) -> BTreeSet<u64>,
+}
+
+impl Default for TypeRules {
+    fn default() -> Self {
+        Self {
+            resolve_types: |plan, _| Ok((plan.clone(), vec![LeafMasks::default(); plan.schema().fields().len()])),
+            list_zoned_operands: |_| BTreeSet::new(),
+        }
+    }
+}
+
+/// The times that a statement adds to dates. The sum with a zoned one is a `TIMESTAMPTZ`, but only a finished plan shows
+/// which are zoned. So a binding assumes what the previous one has found, and the planner refuses a wrong assumption.
+#[derive(Debug, Default)]
+pub(crate) struct AddedTimes {
+    assumed_ids: BTreeSet<u64>,
+    found_ids: RefCell<BTreeSet<u64>>,
+    pub operand_count: Cell<usize>,
+}
+
+impl AddedTimes {
+    /// Calls `bind` until it finds what it has assumed. That is once for a statement without such a sum.
+    pub fn bind_until_settled<T>(bind: impl Fn(Rc<Self>) -> Result<T>) -> Result<T> {
+        let (mut added_times, mut binding_count) = (Rc::new(Self::default()), 1);
+        loop {
+            let (result, found_ids) = (bind(Rc::clone(&added_times)), added_times.found_ids.take());
+            if found_ids == added_times.assumed_ids || binding_count == MAX_BINDING_COUNT {
+                return result;
+            }
+            added_times = Rc::new(Self { assumed_ids: found_ids, ..Self::default() });
+            binding_count += 1;
+        }
+    }
+
+    /// Returns `time` with its marker, and whether it is assumed to be zoned. Equal operands get equal markers, so that
+    /// their sums still match as grouping keys.
+    pub fn mark_operand(&self, time: &Typed) -> Result<(Typed, bool)> {
+        if time.expr.as_literal().is_some() {
+            return Ok((time.clone(), false));
+        }
+        self.operand_count.update(|count| count + 1);
+        let id = BuildHasherDefault::<DefaultHasher>::default().hash_one(&time.expr);
+        let is_zoned = self.assumed_ids.contains(&id);
+        Ok((time.apply("mark_added_time", [Typed::from_value(id), Typed::from_value(is_zoned)], TIME)?, is_zoned))
+    }
+
+    pub fn inspect_plan(&self, rules: &TypeRules, plan: LogicalPlan) {
+        self.found_ids.borrow_mut().extend((rules.list_zoned_operands)(plan));
+    }
+}

@@ -1,0 +1,9 @@
+# A date plus a zoned time was a plain `TIMESTAMP`
+
+- Found by: the second model that tested clients, CON4.
+- Symptom: in a UTC session, `day + clock` had no zone. `AT TIME ZONE` then converted in the wrong direction, and a stored sum moved five hours for a reader in New York. Other sessions refused the sum.
+- Cause: the binder chooses the sum's type, but only the planner knows which times are zoned.
+- Fix: the binder marks each such operand, and asks the planner which are zoned. If that differs from what it assumed, it binds the statement again. The planner refuses a plan with a wrong assumption, so a miss is an error and no wrong value.
+  Refusing the sum in UTC too was rejected: it is the ordinary use of such a column.
+- Cost: a statement that adds a time column to a date has one more pass for each enclosing query, and is bound twice if a time is zoned. No time was measured. `typeof` of the sum still says `TIMESTAMP`, because it drops its operand before the planner sees it.
+- Test: `test_a_date_and_a_zoned_time_add_up_to_an_instant` in `tests/sql/test_zoned_times.py`, and one in `tests/views/test_view_types.py`.
