@@ -409,8 +409,12 @@ def predict_delete(table: Table, listing: Listing, is_selected: Callable[[Row], 
     return {Outcome(successor, True)} | (set() if table.is_readable(listing) else {Outcome(table, False)})
 
 
-def predict_restore(table: Table, listing: Listing, earlier: Table) -> set[Outcome]:
+def predict_restore(table: Table, listing: Listing, source_listing: Listing, earlier: Table) -> set[Outcome]:
+    """It promotes each part with a source that `source_listing` lacks."""
     is_restorable = earlier.exists and earlier.list_scanned_user_files() <= listing.files - listing.archived_files
     if table.exists and not table.drops_missing_files:
         earlier = replace(earlier, drops_missing_files=False)
-    return {Outcome(earlier if is_restorable else table, is_restorable)}
+    if not is_restorable:
+        return {Outcome(table, False)}
+    promotions = predict_promote(earlier, Listing(source_listing.files & earlier.base_files), None)
+    return {outcome for outcome in promotions if outcome.is_success}

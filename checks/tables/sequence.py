@@ -305,7 +305,11 @@ class Sequence:
                 frozenset().union(*(listing.files - listing.archived_files for listing in listings))
             )
             return outcomes.union(
-                *(model.predict_restore(table, listing, earlier) for earlier in self.versions[number].tables)
+                *(
+                    model.predict_restore(table, listing, source_listing, earlier)
+                    for earlier in self.versions[number].tables
+                    for source_listing in listings
+                )
             )
 
         self.run_change("restore", ["table", "restore", "t", "--dataset-version", str(number)], predict_outcomes)

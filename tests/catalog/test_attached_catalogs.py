@@ -222,3 +222,11 @@ def test_random_statements_equal_a_serial_run(cloud):
         counts += sequence.counts
     # Creating the objects takes two checks in each sequence. The faults, and so the later steps, depend on timing.
     assert counts["check", "succeeded"] > 4
+
+
+@pytest.mark.parametrize("path", ["", "results", "res*/**"])
+def test_table_of_an_attached_catalog_does_not_list_saved_results(cloud, tmp_path, path):
+    shared = cloud.with_catalog(tmp_path.name)
+    shared.run_command("result", shared.run_command("query", "SELECT 1", "--detach").stdout.strip(), "--urls")
+    url, catalog_url = f"s3://{cloud.bucket}/{get_root_key(shared)}{path}", f"s3://{cloud.bucket}/own-{tmp_path.name}"
+    assert "/catalog/" in get_error(shared, "table", "add", "t", url, "--catalog", catalog_url)

@@ -2,12 +2,12 @@
 
 import pytest
 
-from harness.objects import list_paths, write_object
-from harness.process import REPOSITORY_DIRECTORY
-from tests.support.backups import copy_paths, read_insertions
+from harness.objects import get_root_key, list_paths, read_object, write_object
+from harness.process import wait_until
+from harness.proxied_command import run_proxied_command
+from harness.proxy import create_s3_error, forward_request
+from tests.support.backups import copy_paths, read_insertions, upload_format_3_catalog
 
-# Commit 75e2dba wrote these as `create_catalogs` does with two insertions, and expired the backup's first two versions.
-FORMAT_3_DIRECTORY = REPOSITORY_DIRECTORY / "tests/data/catalog-version-3-diverged"
 COMMANDS = [["query", "FROM t"], ["query", "INSERT INTO t VALUES (0)"], ["gc", "--version-retention=0s"]]
 
 
@@ -37,6 +37,10 @@ def create_catalogs(source, backup, source_values, backup_values):
     insert_values(source, source_values)
 
 
+def read_modification_time(cloud, path):
+    return cloud.create_client().head_object(Bucket=cloud.bucket, Key=get_root_key(cloud) + path)["LastModified"]
+
+
 def check_recovery(backup, expected_tables):
     for arguments in COMMANDS:
         process = backup.run_command(*arguments, check=False)
@@ -61,14 +65,42 @@ def test_copy_over_a_changed_backup_loses_no_write(source, backup, source_values
 
 @pytest.mark.parametrize("is_backup_upgraded", [False, True])
 def test_copy_of_format_3_over_a_longer_history_loses_no_write(source, backup, is_backup_upgraded):
-    for name, cloud in {"source": source, "backup": backup}.items():
-        for path in filter(lambda path: path.is_file(), (FORMAT_3_DIRECTORY / name).rglob("*")):
-            write_object(cloud, str(path.relative_to(FORMAT_3_DIRECTORY / name)), path.read_bytes())
+    upload_format_3_catalog("source", source)
+    upload_format_3_catalog("backup", backup)
     if is_backup_upgraded:
         backup.run_command("table", "refresh")
     assert "was expired" in backup.run_command("table", "list", "--dataset-version=2", check=False).stderr
     copy_paths(source, backup, bool)
     check_recovery(backup, [[1, 2], [1, 10, 11]])
+
+
+def test_intact_backup_of_format_3_opens_although_its_records_were_copied_out_of_order(backup):
+    upload_format_3_catalog("backup", backup)
+    newest_path, stale_path, _ = list_paths(backup, "catalog/versions/")
+    record = read_object(backup, stale_path)
+    write_object(backup, "catalog/latest", record)
+
+    def is_copied_later():
+        write_object(backup, stale_path, record)
+        return read_modification_time(backup, stale_path) > read_modification_time(backup, newest_path)
+
+    wait_until(is_copied_later, "the older record has the later modification time")
+    assert read_values(backup) == [1, 10, 11]
+
+
+@pytest.mark.parametrize("kept_index", [0, 1])
+def test_recovery_that_failed_at_its_last_step_is_repeated_with_the_same_id(source, backup, kept_index):
+    def deny_deletions(request, process):
+        return (
+            create_s3_error(403, "AccessDenied") if request.method in ("POST", "DELETE") else forward_request(request)
+        )
+
+    create_catalogs(source, backup, [2, 3], [10])
+    copy_paths(source, backup, bool)
+    kept_id = backup.run_command("table", "recover").stdout.splitlines()[kept_index].split()[0]
+    assert run_proxied_command(backup, deny_deletions, "table", "recover", "--keep", kept_id).returncode == 1
+    backup.run_command("table", "recover", "--keep", kept_id)
+    assert read_values(backup) == [[1, 2, 3], [1, 10]][kept_index]
 
 
 def test_backup_over_a_refreshed_backup_is_refused(source, backup):

@@ -114,6 +114,15 @@ def test_version_age_is_that_of_the_stored_object(installation, proxied_cloud):
     assert run_sql(installation, "FROM t") == "n\n2"
 
 
+def test_one_wrong_clock_of_the_store_ends_no_retention(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n; DROP TABLE t")
+    query_id = installation.run_command("query", "SELECT 7 AS n").stderr.split()[1]
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(days=40))
+    installation.run_command("gc", "--version-retention=30d", "--result-retention=30d")
+    assert installation.run_command("result", query_id).stdout == "n\n7\n"
+    assert run_sql(installation, "FROM t", "--dataset-version=1") == "n\n1"
+
+
 def test_result_age_counts_from_its_outcome(installation):
     query_id = run_sql(installation, "SELECT 7 AS n", "--detach")
     installation.run_command("result", query_id)
@@ -143,7 +152,8 @@ def test_running_query_keeps_the_files_of_its_expired_version(installation, prox
     assert list_table_files(installation) == []
 
 
-def test_running_query_keeps_the_files_of_its_attached_version(installation, proxied_cloud):
+@pytest.mark.parametrize("is_coldq_url", [False, True])
+def test_running_query_keeps_the_files_of_its_attached_version(installation, proxied_cloud, is_coldq_url):
     own = installation.with_catalog(f"{get_root_key(installation)}users/alice")
     url = own.variables["COLDQ_URL"]
     run_sql(installation, f"ATTACH '{url}' AS mine; CREATE TABLE mine.t AS FROM range(10) r(n)")
@@ -151,11 +161,23 @@ def test_running_query_keeps_the_files_of_its_attached_version(installation, pro
         query_id = run_sql(installation, f"ATTACH '{url}' AS mine; SELECT sum(n) AS total FROM mine.t", "--detach")
         assert arrival.wait(60)
         run_sql(installation, f"ATTACH '{url}' AS mine; DROP TABLE mine.t")
-        installation.run_command("gc", "--version-retention=0s", "--catalog", url)
+        collector, arguments = (own, []) if is_coldq_url else (installation, ["--catalog", url])
+        collector.run_command("gc", "--version-retention=0s", *arguments)
     assert installation.run_command("result", query_id).stdout == "total\n45\n"
     assert list_table_files(own) != []
-    installation.run_command("gc", "--version-retention=30d", "--catalog", url)
+    collector.run_command("gc", "--version-retention=30d", *arguments)
     assert list_table_files(own) == []
+
+
+def test_gc_from_another_installation_keeps_the_files_of_a_running_query(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS FROM range(10) r(n)")
+    other = installation.with_catalog(f"other-{get_root_key(installation)}")
+    with hold_requests(proxied_cloud.worker_proxy, is_parquet_read) as arrival:
+        query_id = run_sql(installation, "SELECT sum(n) AS total FROM t", "--detach")
+        assert arrival.wait(60)
+        run_sql(installation, "DROP TABLE t")
+        other.run_command("gc", "--version-retention=0s", "--catalog", installation.variables["COLDQ_URL"])
+    assert installation.run_command("result", query_id).stdout == "total\n45\n"
 
 
 @pytest.mark.parametrize(("shared_key", "attached_key"), [("a", "ab"), ("a", "a/users/b"), ("a/b", "a")])
@@ -291,6 +313,33 @@ def test_table_without_its_write_record_survives(installation, proxied_cloud):
     proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
     installation.run_command("gc")
     assert run_sql(installation, "FROM t") == "n\n1"
+
+
+@pytest.mark.parametrize("age_days", [0, 2])
+@pytest.mark.parametrize("file_urls", [[], ["s3://bucket/other.parquet"]])
+def test_file_that_a_version_names_survives_a_record_that_omits_it(installation, proxied_cloud, file_urls, age_days):
+    run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n; CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+    for path in filter(lambda path: path.endswith("write.json"), list_paths(installation, "catalog/data/")):
+        record = json.loads(read_object(installation, path))
+        write_object(installation, path, json.dumps(record | {"content": {"file_urls": file_urls}}).encode())
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(days=age_days))
+    assert "warning" not in installation.run_command("gc").stderr
+    for number in (1, 2):
+        assert (
+            run_sql(installation, "SELECT n FROM t WHERE random() < n", f"--dataset-version={number}") == f"n\n{number}"
+        )
+
+
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_backup_lease_defers_deletion_for_a_week(installation, proxied_cloud, is_attached):
+    own = installation.with_catalog(f"{get_root_key(installation)}users/alice") if is_attached else installation
+    arguments = ["gc", "--version-retention=0s", *["--catalog", own.variables["COLDQ_URL"]] * is_attached]
+    run_sql(own, "CREATE TABLE t AS SELECT 1 AS n; DROP TABLE t")
+    write_object(installation, "catalog/retained/backup-1", b"")
+    for age_days in (0, 6, 8):
+        proxied_cloud.client_proxy.handler = age_listings(timedelta(days=age_days))
+        assert ("retained/backup-1" in installation.run_command(*arguments).stderr) == (age_days < 7)
+        assert bool(list_table_files(own)) == (age_days < 7)
 
 
 def test_damaged_write_record_is_skipped(installation):

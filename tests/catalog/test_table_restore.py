@@ -1,8 +1,12 @@
 """`table restore` commits a table's earlier state, or changes nothing."""
 
+import threading
+
 import pytest
 
 from harness.objects import copy_installation, list_paths
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
 from tests.support.optimized_tables import Table
 
 
@@ -48,6 +52,54 @@ def test_restore_fails_if_a_file_is_gone(table, change):
     table.cloud.run_command("table", "refresh")
     assert f"b.parquet` was {change}" in restore_table(table.cloud, 1, check=False).stderr
     assert table.cloud.run_command("table", "versions").stdout.startswith("2\t")
+
+
+@pytest.mark.parametrize("change", ["deleted", "overwritten"])
+def test_restore_promotes_the_parts_whose_sources_are_gone(table, change):
+    for day in (1, 2):
+        table.put_file(f"day={day}/a.parquet", id=[day])
+    table.add_files("--missing-files", "drop")
+    number = int(table.optimize_files().stdout)
+    table.promote_parts("--all")
+    table.delete_file("day=1/a.parquet")
+    if change == "overwritten":
+        table.put_file("day=1/a.parquet", id=[7])
+
+    stderr = restore_table(table.cloud, number).stderr
+
+    table.cloud.run_command("table", "refresh", check=change == "deleted")
+    table.cloud.run_command("gc", "--version-retention=0s")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2"]
+    assert "promoted 1 part with 1 deleted or overwritten source" in stderr and "day=1/a.parquet" in stderr
+
+
+def test_restore_keeps_a_part_whose_sources_exist(table):
+    table.put_file("day=1/a.parquet", id=[1])
+    table.add_files()
+    number = int(table.optimize_files().stdout)
+    table.promote_parts("--all")
+    assert "promoted" not in restore_table(table.cloud, number).stderr
+    table.put_file("day=1/a.parquet", id=[7])
+    table.refresh_files()
+    assert table.run_sql("SELECT id FROM t") == ["7"]
+
+
+def test_refresh_with_an_earlier_listing_does_not_undo_a_restore(table):
+    def restore_before_commit(request, process):
+        if request.method == "PUT" and "/catalog/versions/" in request.path:
+            with lock:
+                if not restores:
+                    table.put_file("b.parquet", i=[2])
+                    restores.append(restore_table(table.cloud, 1))
+        return forward_request(request)
+
+    lock, restores = threading.Lock(), []
+    table.put_file("a.parquet", i=[1])
+    table.put_file("b.parquet", i=[2])
+    table.add_files()
+    table.delete_file("b.parquet")
+    assert run_proxied_command(table.cloud, restore_before_commit, "table", "refresh").returncode == 0
+    assert restores and table.read_rows() == ["1", "2"]
 
 
 def test_restore_does_not_bring_back_a_withdrawn_choice_to_drop_rows(table):

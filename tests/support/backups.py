@@ -4,6 +4,16 @@ import csv
 import io
 
 from harness.objects import list_paths, read_object, write_object
+from harness.process import REPOSITORY_DIRECTORY
+
+# Commit 75e2dba created table `t` with the row 1, and copied `source` to `backup`. It then inserted 2 into the source,
+# and 10 and 11 into the backup, whose first two versions it expired.
+FORMAT_3_DIRECTORY = REPOSITORY_DIRECTORY / "tests/data/catalog-version-3-diverged"
+
+
+def upload_format_3_catalog(name, cloud):
+    for path in filter(lambda path: path.is_file(), (FORMAT_3_DIRECTORY / name).rglob("*")):
+        write_object(cloud, str(path.relative_to(FORMAT_3_DIRECTORY / name)), path.read_bytes())
 
 
 def copy_paths(source, destination, is_selected):

@@ -61,6 +61,6 @@ pub use retry::{RetryPolicy, RetryingStore};
 pub use s3::S3Client;
 pub use storage_class::StorageClass;
 pub use store::{GetOptions, GetOutput, ListPage, ObjectStore, ObjectSummary, PutMode, TransferProgress};
-pub use store_clock::StoreClock;
+pub use store_clock::{StoreClock, is_age_plausible};
 pub use system_random::{SYSTEM_RNG, draw_system_random};
 pub use unix_time::convert_to_unix_ms;

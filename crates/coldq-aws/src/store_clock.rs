@@ -11,6 +11,16 @@ const DATE_RESOLUTION_MS: i64 = 1000;
 /// Servers cache the header's text, so it can be late.
 const TOLERANCE_MS: i64 = 1000;
 
+/// How far the clocks of two clients may differ before a retention is prolonged.
+const MAX_CLIENT_CLOCK_DIFFERENCE: Duration = Duration::from_hours(1);
+
+/// Returns false if the clients' clocks contradict that a record is at least `age` old. The store's times come from
+/// single machines, so one wrong clock there must not suffice to end a retention.
+pub fn is_age_plausible(age: Duration, writer_unix_ms: u64, local_unix_ms: u64) -> bool {
+    let min_age = age.saturating_sub(MAX_CLIENT_CLOCK_DIFFERENCE);
+    Duration::from_millis(local_unix_ms.saturating_sub(writer_unix_ms)) >= min_age
+}
+
 #[derive(Debug, Default)]
 pub struct StoreClock {
     offset_ms: AtomicI64,

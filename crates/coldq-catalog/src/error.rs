@@ -265,6 +265,9 @@ pub enum CatalogError {
     #[error("garbage collection has deleted the files under `{0}`, because they were not committed within a day")]
     WriteExpired(ObjectLocation),
 
+    #[error("the directory `{0}` belongs to another write, or lacks a file of this one, so nothing was committed")]
+    WriteDirectoryLost(ObjectLocation),
+
     #[error("the transaction was rolled back, because {0} was changed by another statement meanwhile; run it again")]
     TransactionConflict(String),
 

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use coldq_aws::ObjectLocation;
 use coldq_catalog::{CatalogError, DatasetVersion, PartitionRange, ReadSet};
-use coldq_protocol::QueryRecord;
 use coldq_sql::{MaterializedView, MergedCatalogs, PartitionSource, quote_name};
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -64,14 +63,6 @@ impl Connection {
     /// Returns the URL by which query records name the catalog `url`, or `None` for the installation's own.
     pub(crate) fn format_recorded_url(&self, url: &ObjectLocation) -> Option<String> {
         (*url != self.deployment.root.join("")).then(|| url.to_string())
-    }
-
-    /// Returns the version of this connection's catalog that the query of `record` reads.
-    pub(crate) fn find_pinned_version(&self, record: &QueryRecord) -> Option<u64> {
-        match self.format_recorded_url(self.get_catalog_url()) {
-            Some(url) => record.context.attached_versions.get(&url).copied(),
-            None => record.dataset_version,
-        }
     }
 
     /// Returns a query whose planning checks the view `name` of the catalog that the current statement may change.

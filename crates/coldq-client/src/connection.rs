@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary, S3Client};
+use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, S3Client};
 use coldq_catalog::{AddedTables, Catalog, Deadline, ReadSet, TableSelection, add_tables};
 use coldq_planner::CostModel;
 use coldq_protocol::{
@@ -132,6 +132,7 @@ impl Connection {
 
     pub(crate) fn open_catalog(&self, url: &ObjectLocation) -> Catalog {
         Catalog::new(self.cloud.store.clone(), url)
+            .with_installation(&self.deployment.root)
             .with_provenance(&self.user, &self.statement)
             .with_private_version(self.transaction.as_ref().map(|transaction| transaction.get_version(url)))
     }
@@ -230,17 +231,6 @@ impl Connection {
     /// The query stays in the history. Returns false if it has no result.
     pub async fn delete_result(&self, query_id: QueryId) -> Result<bool> {
         Ok(self.queries.delete_result(query_id).await?)
-    }
-
-    /// Expires the dataset versions that were superseded more than `retention` ago, and deletes the written files that only
-    /// they name. From the first version that a running query reads, that is left to a later call. Returns the number of
-    /// versions whose files were deleted, and those files.
-    pub async fn expire_versions(&self, retention: Duration) -> Result<(u64, Vec<ObjectSummary>)> {
-        let catalog = self.get_catalog();
-        let mut numbers = catalog.expire_versions(retention, &self.cloud.store_clock).await?;
-        let records = self.queries.list_running_records().await?;
-        numbers.end = records.iter().filter_map(|record| self.find_pinned_version(record)).fold(numbers.end, u64::min);
-        Ok((numbers.end.saturating_sub(numbers.start), catalog.delete_expired_files(numbers).await?))
     }
 
     pub async fn delete_old_results(&self, retention: Duration) -> Result<u64> {

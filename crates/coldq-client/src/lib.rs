@@ -22,6 +22,7 @@ mod statement;
 mod stored_order;
 mod timeline;
 mod units;
+mod version_expiry;
 mod write;
 
 pub use change::Change;
@@ -39,4 +40,5 @@ pub use session::Session;
 pub use session::description::count_parameters;
 pub use statement::{DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, PreparedStatement, QueryOptions, StatementOutput};
 pub use units::{format_bytes, format_count};
+pub use version_expiry::ExpiryReport;
 pub use write::{OptimizeStep, TableOptimizer, ViewRefresher, WrittenStep, order_materialized_views};

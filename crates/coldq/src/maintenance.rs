@@ -7,7 +7,7 @@ use arrow::array::AsArray;
 use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use arrow::datatypes::Float64Type;
 use clap::Args;
-use coldq_client::{Connection, HistoryFilter, QueryId, format_bytes, format_count};
+use coldq_client::{Connection, ExpiryReport, HistoryFilter, QueryId, format_bytes, format_count};
 use coldq_protocol::FailureKind;
 
 use crate::output::OutputArgs;
@@ -83,7 +83,11 @@ pub async fn run_gc_command(
         print_message(&format!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result")));
     }
     if let Some(retention) = version_retention {
-        let (version_count, files) = connection.expire_versions(retention).await?;
+        let ExpiryReport { version_count, deleted_files: files, backup_lease } =
+            connection.expire_versions(retention).await?;
+        if let Some(lease) = backup_lease {
+            print_message(&format!("a backup holds the lease `{lease}`, so a later run deletes the expired files"));
+        }
         print_message(&format!(
             "expired {} and deleted {} ({})",
             format_count(version_count, "dataset version"),

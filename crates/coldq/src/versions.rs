@@ -4,8 +4,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use coldq_catalog::{Catalog, DatasetVersion};
-use coldq_client::Connection;
+use coldq_catalog::{Catalog, DatasetVersion, Restoration};
+use coldq_client::{Connection, format_count};
 use itertools::Itertools;
 
 use crate::terminal::{print_line, print_message, print_version};
@@ -62,10 +62,16 @@ pub async fn run_version_command(catalog: &Catalog, command: VersionCommand) -> 
             }
         }
         VersionCommand::Restore { name, dataset_version } => {
-            let number = catalog.restore_table(&name, dataset_version).await;
-            let number = number.with_context(|| format!("cannot restore table `{name}`"))?;
+            let restoration = catalog.restore_table(&name, dataset_version).await;
+            let Restoration { version_number, promoted_part_count, missing_keys } =
+                restoration.with_context(|| format!("cannot restore table `{name}`"))?;
             print_message(&format!("restored table `{name}` from dataset version {dataset_version}"));
-            print_version(number);
+            if let Some(key) = missing_keys.first() {
+                let parts = format_count(promoted_part_count as u64, "part");
+                let files = format_count(missing_keys.len() as u64, "deleted or overwritten source");
+                print_message(&format!("promoted {parts} with {files}, such as `{key}`"));
+            }
+            print_version(version_number);
         }
         VersionCommand::Recover { kept_id: None } => {
             for version in catalog.list_histories().await? {

@@ -78,9 +78,13 @@ fn validate_sources<'a>(catalog: &Catalog, sources: impl IntoIterator<Item = &'a
             return Err(CatalogError::InvalidTableName(name.clone()));
         }
         // Written files are deleted when the versions of their own table expire.
-        let (own_key, key) = (&catalog.root.key, url.join("").key);
-        if url.bucket == catalog.root.bucket && (own_key.starts_with(&key) || key.starts_with(own_key)) {
-            return Err(CatalogError::TableContainsCatalog { url: url.clone(), catalog: catalog.root.clone() });
+        let key = url.join("").key;
+        let is_overlapping = |root: &ObjectLocation| {
+            url.bucket == root.bucket
+                && (root.key.starts_with(&key) || *root == catalog.root && key.starts_with(&root.key))
+        };
+        if let Some(root) = catalog.iterate_managed_roots().find(is_overlapping) {
+            return Err(CatalogError::TableContainsCatalog { url: url.clone(), catalog: root });
         }
     }
     Ok(())

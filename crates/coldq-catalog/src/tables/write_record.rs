@@ -1,13 +1,16 @@
 //! The directories of the files that coldq writes for tables.
 //!
 //! Each write has its own directory, in which attempts create files under unique names. Invariant: a dataset version
-//! names a written file only if the directory's record does. The record is created once, with `If-None-Match: *`, either
-//! by the writer or, empty, by garbage collection. So any other file in a directory that has a record can be deleted.
+//! names a written file only if the directory's record does. The record is created with `If-None-Match: *`, either by
+//! the writer or, empty, by whoever is about to delete the files.
+//!
+//! Nothing here relies on the directory's name being unique. A client deletes files only while the record is its own or
+//! empty, and deletes the record last. A writer checks its files after it has created the record.
 
 use std::collections::BTreeSet;
 
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectSummary};
-use coldq_protocol::{decode_record, encode_record};
+use coldq_protocol::{QueryId, decode_record, encode_record};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -20,13 +23,17 @@ pub(crate) const CONCURRENT_RECORD_COUNT: usize = 64;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRecord {
     pub file_urls: BTreeSet<String>,
+    /// The query that wrote the files. Earlier releases stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub query_id: Option<QueryId>,
 }
 
 impl Catalog {
     fn decode_write_record(&self, directory: &ObjectLocation, bytes: &[u8]) -> Result<WriteRecord> {
         let record: WriteRecord = decode_record(bytes)
             .map_err(|error| CatalogError::CorruptRecord(format!("`{}`: {error}", directory.join(RECORD_NAME))))?;
-        Ok(WriteRecord { file_urls: record.file_urls.into_iter().map(|url| relocate_file(&self.root, url)).collect() })
+        let file_urls = record.file_urls.into_iter().map(|url| relocate_file(&self.root, url)).collect();
+        Ok(WriteRecord { file_urls, ..record })
     }
 
     pub(crate) async fn read_write_record(&self, directory: &ObjectLocation) -> Result<Option<WriteRecord>> {
@@ -49,24 +56,46 @@ impl Catalog {
         }
     }
 
-    /// After this, a dataset version may name the files of `record`.
+    /// After this, a dataset version may name the files of `record`. It also deletes those of the attempts that lost.
     pub async fn commit_write(&self, directory: &ObjectLocation, record: &WriteRecord) -> Result<()> {
         // The URLs come from a query's outcome, which is not this client's own.
         if let Some(url) = record.file_urls.iter().find(|url| !url.starts_with(&directory.to_string())) {
             return Err(CatalogError::CorruptRecord(format!("the written file `{url}` is outside `{directory}`")));
         }
-        if self.create_write_record(directory, record).await? != *record {
+        let stored = self.create_write_record(directory, record).await?;
+        if stored.file_urls.is_empty() {
             return Err(CatalogError::WriteExpired(directory.clone()));
+        } else if stored != *record {
+            return Err(CatalogError::WriteDirectoryLost(directory.clone()));
         }
+        let files = self.store.list_objects(directory).await?.into_iter().filter(|file| is_written_file(&file.key));
+        let (named_files, other_files): (Vec<_>, Vec<_>) =
+            files.partition(|file| record.file_urls.contains(&self.format_url(file)));
+        if named_files.len() != record.file_urls.len() {
+            self.check_write_is_live(directory).await?;
+            return Err(CatalogError::WriteDirectoryLost(directory.clone()));
+        }
+        // If this fails, garbage collection deletes them.
+        self.delete_files(&other_files).await.ok();
         Ok(())
     }
 
-    /// Deletes the objects of `directory` that are not among `kept_urls`. The record stays if any file does.
-    pub async fn delete_written_files(&self, directory: &ObjectLocation, kept_urls: &BTreeSet<String>) -> Result<()> {
-        let mut objects = self.store.list_objects(directory).await?;
-        objects.retain(|object| kept_urls.is_empty() || is_written_file(&object.key));
-        objects.retain(|object| !kept_urls.contains(&self.format_url(object)));
-        self.delete_files(&objects).await
+    /// Deletes the `directory` of a write that no version will name, unless its record is another write's. `query_id` is
+    /// that of any record that this write may have stored.
+    pub async fn discard_write(&self, directory: &ObjectLocation, query_id: Option<QueryId>) -> Result<()> {
+        let (record_key, objects) = (directory.join(RECORD_NAME).key, self.store.list_objects(directory).await?);
+        let (records, files): (Vec<_>, Vec<_>) = objects.into_iter().partition(|object| object.key == record_key);
+        let stored = match (records.is_empty(), files.is_empty()) {
+            (true, true) => None,
+            (true, false) => Some(self.create_write_record(directory, &WriteRecord::default()).await?),
+            (false, _) => self.read_write_record(directory).await?,
+        };
+        if stored.is_some_and(|stored| stored.file_urls.is_empty() || query_id.is_some() && stored.query_id == query_id)
+        {
+            self.delete_files(&files).await?;
+            self.store.delete_objects(&directory.bucket, &[record_key]).await?;
+        }
+        Ok(())
     }
 
     pub(crate) fn format_url(&self, file: &ObjectSummary) -> String {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{Creation, CreationFailure, PutMode, create_with_retries, draw_system_random};
+use futures::future::{join, join_all};
 use itertools::Itertools;
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +20,7 @@ use crate::{Catalog, CatalogError, DatasetVersion, Deadline, Result};
 const DEFAULT_UPDATE_TIMEOUT: Duration = Duration::from_secs(120);
 /// For the requests after a commit that affect only speed.
 const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// One head would do, but a running backup fails if a key that it has listed is deleted.
+/// One head would do. With more, a backup that runs beside commits copies some before they are deleted.
 const RETAINED_HEAD_COUNT: u64 = 8;
 /// About the duration of one attempt. The limit of the random delay doubles with each conflict.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(200);
@@ -81,6 +82,12 @@ impl Catalog {
         }
     }
 
+    /// Commits a copy of the latest version, which is `base` unless another writer comes first, and returns its number.
+    pub(super) async fn commit_unchanged_version(&self, base: DatasetVersion) -> Result<u64> {
+        let number = self.update_version(base, async |version| Ok::<_, CatalogError>(Some(version))).await?;
+        Ok(number.expect("the edit returns a version"))
+    }
+
     /// Commits the contents of `version` as the successor of `base`. Returns `None` if another writer came first.
     pub(super) async fn commit_version(
         &self,
@@ -101,10 +108,11 @@ impl Catalog {
         (version.number, version.format) = (number, FORMAT_VERSION);
         version.created_unix_ms = chrono::Utc::now().timestamp_millis();
         (version.author, version.statement) = (self.author.clone(), self.statement.clone());
+        version.installation_url = self.installation_url.clone();
         version.ancestry.ancestor_hashes = base.ancestry.list_successor_ancestors(base.number);
         version.listing_state =
             ListingState { ancestor_etag_hash: base.listing_state.current_etag_hash, ..ListingState::default() };
-        let body = encode_version(&version)?;
+        let body = encode_version(&version, &self.root)?;
         version.ancestry.hash = compute_record_hash(&body);
 
         deadline.check_can_continue()?;
@@ -123,7 +131,9 @@ impl Catalog {
                 return Err(CatalogError::CommitFailed { number, cause: error.message });
             }
         }
-        deadline.run_final_step(self.store_record_copies(base, &version, body)).await;
+        let is_conversion = base.number > 0 && base.has_earlier_format();
+        let barrier = join_all(is_conversion.then(|| self.store_release_barrier(number)));
+        deadline.run_final_step(join(self.store_record_copies(base, &version, body), barrier)).await;
         Ok(Some(version))
     }
 

@@ -4,20 +4,21 @@
 //! itself a commit. So a file that an expired version names, and no unexpired one does, is never named again.
 //!
 //! Version records stay: if a key were free again, a paused writer could commit it, and its rows would be lost.
-//! The first of the empty markers in `retained/` names the first version whose files remain. It is deleted last, so a later
-//! run resumes a deletion that was interrupted or deferred. Before format 4, the last marker recorded the expiry.
+//! A [marker](super::markers) names the first version whose files remain. It advances last, so a later run resumes a
+//! deletion that was interrupted or deferred.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use coldq_aws::{ObjectLocation, ObjectSummary, PutMode, StoreClock};
+use coldq_aws::{ObjectLocation, ObjectSummary, StoreClock, convert_to_unix_ms, is_age_plausible};
 use futures::{Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::tables::table_builder::CONCURRENT_MANIFEST_COUNT;
 use crate::versions::named_files::MissingManifests;
 use crate::versions::version::CONCURRENT_VERSION_COUNT;
-use crate::versions::version_keys::{get_object_name, parse_padded_number, parse_version_number};
+use crate::versions::version_keys::parse_version_number;
 use crate::{Catalog, CatalogError, DatasetVersion, Result};
 
 impl DatasetVersion {
@@ -29,17 +30,6 @@ impl DatasetVersion {
 }
 
 impl Catalog {
-    fn locate_marker(&self, number: u64) -> ObjectLocation {
-        self.root.join(&format!("retained/{number:020}"))
-    }
-
-    /// Returns ascending numbers, and at least one.
-    pub(super) async fn list_markers(&self) -> Result<Vec<u64>> {
-        let markers = self.store.list_objects(&self.root.join("retained/")).await?;
-        let numbers = markers.iter().filter_map(|marker| parse_padded_number(get_object_name(marker))).collect_vec();
-        Ok(if numbers.is_empty() { vec![1] } else { numbers })
-    }
-
     /// Returns the first version that is unexpired as of `latest`.
     pub(super) async fn find_first_retained_number(&self, latest: &DatasetVersion) -> Result<u64> {
         let needs_markers = latest.number > 0 && latest.has_earlier_format();
@@ -61,7 +51,18 @@ impl Catalog {
     async fn find_number_by_age(&self, age: Duration, clock: &StoreClock) -> Result<u64> {
         let objects = self.store.list_objects(&self.locate_versions()).await?;
         let old_objects = objects.iter().filter(|object| clock.get_time_since(object.modified_unix_ms) >= age);
-        Ok(old_objects.filter_map(parse_version_number).max().unwrap_or(0))
+        let local_unix_ms = convert_to_unix_ms(SystemTime::now());
+        let numbers = futures::stream::iter(old_objects.filter_map(parse_version_number).sorted().rev());
+        let reads = numbers.map(|number| self.read_intact_record(self.locate_version(number)));
+        let mut reads = reads.buffered(CONCURRENT_VERSION_COUNT);
+        while let Some(version) = reads.try_next().await? {
+            if let Some(version) = version
+                && is_age_plausible(age, version.created_unix_ms as u64, local_unix_ms)
+            {
+                return Ok(version.number);
+            }
+        }
+        Ok(0)
     }
 
     /// Commits the expiry of the versions that were superseded more than `retention` ago, if there are any. Returns
@@ -80,6 +81,12 @@ impl Catalog {
         };
         self.update_version(latest, edit_version).await?;
         Ok(markers[0]..number)
+    }
+
+    /// Returns the other `COLDQ_URL`s whose clients have committed a version from `first_number` on.
+    pub async fn list_installations(&self, first_number: u64) -> Result<BTreeSet<ObjectLocation>> {
+        let versions = self.stream_expired_versions(first_number..self.load_latest_version().await?.number + 1);
+        versions.try_filter_map(|version| std::future::ready(Ok(version.installation_url))).try_collect().await
     }
 
     /// Deletes the written files that only `expired_numbers` name, and returns them. The range starts like the one that
@@ -102,10 +109,7 @@ impl Catalog {
         self.store.delete_all_objects(&self.root.bucket, &keys).await?;
         self.store.delete_all_objects(&self.root.bucket, &files.manifest_keys).await?;
 
-        self.store.put_object(&self.locate_marker(expired_numbers.end), Vec::new(), PutMode::Overwrite).await?;
-        let old_markers = self.list_markers().await?.into_iter().filter(|number| *number < expired_numbers.end);
-        let marker_keys = old_markers.map(|number| self.locate_marker(number).key).collect_vec();
-        self.store.delete_all_objects(&self.root.bucket, &marker_keys).await?;
+        self.advance_marker(expired_numbers.end).await?;
         Ok(files.sizes.into_iter().map(|(key, size)| ObjectSummary { key, size, ..ObjectSummary::default() }).collect())
     }
 }

@@ -137,12 +137,15 @@ impl Catalog {
         if let Some(record) = records.iter().flatten().find(|record| !latest.may_descend_from(record, &checkpoints)) {
             return Err(self.create_divergence_error(record.number));
         }
-        // Without hashes, the end of a shorter history shows only in having been stored after the latest version.
+        // Without hashes, the end of a shorter history shows only in having been stored after the latest version. A
+        // backup may store its records in any order, though.
         if let Some(number) =
             stale_copy.map(|copy| copy.number).filter(|&number| number < latest.get_first_hashed_number())
         {
             let page = self.store.list_page(&self.locate_version(number), None, 1).await?;
-            if page.objects.iter().any(|object| object.modified_unix_ms > listing.records[0].1.modified_unix_ms) {
+            if page.objects.iter().any(|object| object.modified_unix_ms > listing.records[0].1.modified_unix_ms)
+                && !self.is_continued_by_successor(number).await?
+            {
                 return Err(self.create_divergence_error(number));
             }
         }

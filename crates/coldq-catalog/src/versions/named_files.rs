@@ -116,6 +116,19 @@ impl Catalog {
         Ok(NamedFiles { sizes, manifest_keys, visited_manifests })
     }
 
+    /// Returns true if the next record names a write that version `number` has added. A write belongs to one history, so
+    /// that proves its descent without a hash.
+    pub(super) async fn is_continued_by_successor(&self, number: u64) -> Result<bool> {
+        let list_directories = async |number: u64| {
+            let versions = self.stream_expired_versions(number..number + 1);
+            let files = self.find_named_files(versions, &NamedFiles::default(), MissingManifests::Skip).await?;
+            Ok::<_, CatalogError>(self.list_write_directories(&files))
+        };
+        let (earlier, current, later) =
+            futures::try_join!(list_directories(number - 1), list_directories(number), list_directories(number + 1))?;
+        Ok(current.difference(&earlier).any(|directory| later.contains(directory)))
+    }
+
     /// Returns the files of the unexpired versions, and of the expired ones from `first_number` on.
     pub(super) async fn find_live_files(&self, first_number: u64) -> Result<NamedFiles> {
         loop {

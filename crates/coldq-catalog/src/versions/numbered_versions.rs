@@ -6,9 +6,20 @@ use std::ops::Range;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation};
 use futures::{Stream, StreamExt, TryStreamExt};
 
+use crate::tables::table::find_column;
 use crate::versions::ancestry::{Ancestry, iterate_checkpoints};
 use crate::versions::version::CONCURRENT_VERSION_COUNT;
-use crate::{Catalog, CatalogError, DatasetVersion, Result, TableRecord};
+use crate::{Catalog, CatalogError, DatasetVersion, Result, TableColumn, TableRecord};
+
+impl TableRecord {
+    /// Returns true if this is the table `planned`, and has kept each of its columns. A refresh may have added others.
+    pub fn accepts_files_of(&self, planned: &Self) -> bool {
+        let has_column = |old: &TableColumn| {
+            find_column(&self.columns, &old.name).is_some_and(|column| column.data_type == old.data_type)
+        };
+        self.url.join("") == planned.url.join("") && planned.columns.iter().all(has_column)
+    }
+}
 
 impl Catalog {
     pub(super) async fn read_record(&self, location: &ObjectLocation) -> Result<Option<DatasetVersion>> {
@@ -110,11 +121,11 @@ impl Catalog {
         self.stream_history(latest, first_number).try_collect().await
     }
 
-    /// Returns true if `name` is the same table as `expected` in each of the versions `numbers`.
+    /// Returns true if `name` accepts the files of `expected` in each of the versions `numbers`.
     pub async fn has_same_table(&self, numbers: Range<u64>, name: &str, expected: &TableRecord) -> Result<bool> {
         let check_version = async |number| {
             let version = self.load_numbered_version(number).await?;
-            Ok(version.find_table(name).is_some_and(|table| table.is_same_table(expected)))
+            Ok(version.find_table(name).is_some_and(|table| table.accepts_files_of(expected)))
         };
         let checks = futures::stream::iter(numbers.map(check_version).collect::<Vec<_>>());
         checks.buffer_unordered(CONCURRENT_VERSION_COUNT).try_all(std::future::ready).await

@@ -19,6 +19,7 @@ struct Histories {
     /// The last version of each history, newest first.
     last_versions: Vec<DatasetVersion>,
     heads: Vec<ObjectSummary>,
+    has_earlier_format: bool,
 }
 
 impl DatasetVersion {
@@ -26,6 +27,11 @@ impl DatasetVersion {
     pub fn format_id(&self) -> String {
         format!("{}-{:08x}", self.number, self.ancestry.hash >> 96)
     }
+}
+
+fn has_same_dataset(left: &DatasetVersion, right: &DatasetVersion) -> bool {
+    (&left.tables, &left.views, &left.macros, &left.materializations)
+        == (&right.tables, &right.views, &right.macros, &right.materializations)
 }
 
 /// Returns the last version that all of `versions` are or name as an ancestor, or else 0.
@@ -67,7 +73,8 @@ impl Catalog {
             }
         }
         let heads = objects.iter().filter(|object| parse_head(object).is_some()).cloned().collect();
-        Ok(Histories { top_version: top_version.unwrap_or_default(), last_versions, heads })
+        let (top_version, has_earlier_format) = (top_version.unwrap_or_default(), last_unhashed_number > 0);
+        Ok(Histories { top_version, last_versions, heads, has_earlier_format })
     }
 
     /// Returns the last version of each history, newest first. It reads every record.
@@ -75,14 +82,26 @@ impl Catalog {
         Ok(self.read_histories().await?.last_versions)
     }
 
+    /// Returns the ID of the one of `last_versions` that is version `id`, or its copy from an interrupted recovery.
+    async fn resolve_history_id(&self, id: &str, last_versions: &[DatasetVersion]) -> Result<String> {
+        if last_versions.iter().any(|version| version.format_id() == id) {
+            return Ok(id.to_owned());
+        }
+        let not_found = || CatalogError::HistoryNotFound(id.to_owned());
+        let number = id.split_once('-').and_then(|(number, _)| number.parse().ok()).ok_or_else(not_found)?;
+        let original = self.read_intact_record(self.locate_version(number)).await?;
+        let original = original.filter(|version| version.format_id() == id).ok_or_else(not_found)?;
+        let copy = last_versions.iter().find(|version| has_same_dataset(version, &original));
+        copy.map(DatasetVersion::format_id).ok_or_else(not_found)
+    }
+
     /// Continues the history that ends with version `kept_id`, and expires all earlier versions. Returns the new
     /// numbers of the last versions of all histories, with their IDs.
     pub async fn recover_history(&self, kept_id: &str) -> Result<BTreeMap<u64, String>> {
-        let Histories { top_version: mut base, mut last_versions, heads } = self.read_histories().await?;
+        let Histories { top_version: mut base, mut last_versions, heads, has_earlier_format } =
+            self.read_histories().await?;
+        let kept_id = self.resolve_history_id(kept_id, &last_versions).await?;
         last_versions.sort_by_key(|version| version.format_id() == kept_id);
-        if last_versions.last().is_none_or(|version| version.format_id() != kept_id) {
-            return Err(CatalogError::HistoryNotFound(kept_id.to_owned()));
-        }
         match self.list_versions(u64::MAX).await {
             Ok(_) => return Err(CatalogError::RecoveryNotNeeded),
             Err(
@@ -105,6 +124,10 @@ impl Catalog {
                 .await?
                 .ok_or(CatalogError::CommitFailed { number, cause })?;
             ids.insert(number, id);
+        }
+        if has_earlier_format {
+            // The copy may have brought the markers of an earlier release.
+            self.store_release_barrier(base.number).await?;
         }
         let head_keys = heads.into_iter().map(|head| head.key).collect_vec();
         self.store.delete_all_objects(&self.root.bucket, &head_keys).await?;

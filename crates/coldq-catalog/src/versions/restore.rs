@@ -2,6 +2,8 @@
 //!
 //! Invariant: the restored version is unexpired in the version that the commit extends. Expiry is a commit too, so
 //! garbage collection either sees the restored table, or makes the restore fail.
+//!
+//! Invariant: each part of the restored table has its sources. A refresh would drop any other, and its rows with it.
 
 use std::sync::Arc;
 
@@ -10,10 +12,20 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::{
-    Catalog, CatalogError, DataFile, DatasetVersion, Granularity, Result, TableRecord, TableState, locate_file,
+    Catalog, CatalogError, DataFile, DatasetVersion, Granularity, IndexedFile, Part, PartSelection, Result,
+    TableRecord, TableState, locate_file,
 };
 
 const CONCURRENT_PROBE_COUNT: usize = 128;
+
+/// The effect of `table restore`.
+#[derive(Debug, Default)]
+pub struct Restoration {
+    pub version_number: u64,
+    pub promoted_part_count: usize,
+    /// The deleted or overwritten sources of those parts.
+    pub missing_keys: Vec<String>,
+}
 
 impl Catalog {
     /// Reads the first byte of each file that a scan of `table` would read. Returns true if a written one has another ETag.
@@ -58,8 +70,44 @@ impl Catalog {
         Ok(Arc::new(record))
     }
 
-    /// Commits a version in which table `name` is as in version `number`, and returns its number. It writes no data.
-    pub async fn restore_table(&self, name: &str, number: u64) -> Result<u64> {
+    /// Returns `table` with each part promoted that has a deleted or overwritten source.
+    async fn promote_orphaned_parts(&self, table: Arc<TableRecord>) -> Result<(Arc<TableRecord>, Restoration)> {
+        if table.settings.state_names.is_empty() {
+            return Ok((table, Restoration::default()));
+        }
+        let mut record = TableRecord::clone(&table);
+        let mut state = self.load_files(&record, &[]).await?.load_state().await?;
+        let sources = state.parts.iter().flat_map(|part| &part.sources).filter(|indexed| !indexed.file.is_written());
+        let keys = sources.clone().map(|indexed| &indexed.file.key).collect();
+        let objects = self.list_enclosing_objects(&record.url.bucket, keys).await?;
+        let is_missing = |IndexedFile { file, .. }: &IndexedFile| {
+            !file.is_written() && objects.get(&file.key).is_none_or(|object| object.etag != file.etag)
+        };
+        let part_indices =
+            state.parts.iter().positions(|part: &Part| part.sources.iter().any(is_missing)).collect_vec();
+        if part_indices.is_empty() {
+            return Ok((table, Restoration::default()));
+        }
+        let missing_keys =
+            sources.filter(|indexed| is_missing(indexed)).map(|indexed| indexed.file.key.clone()).sorted().collect();
+        let column_indices = state.list_promotion_columns(&PartSelection::All);
+        state.promote_parts(&part_indices, &self.load_files(&record, &column_indices).await?.index_statistics())?;
+        record.settings.state_names = self.store_state(&state, &record.settings.state_names).await?;
+        Ok((Arc::new(record), Restoration { version_number: 0, promoted_part_count: part_indices.len(), missing_keys }))
+    }
+
+    /// Returns the record that restores `table`.
+    async fn prepare_table(&self, table: &Arc<TableRecord>) -> Result<(Arc<TableRecord>, Restoration)> {
+        if table.snapshot.is_some() {
+            return Ok((self.pin_scan_list(table).await?, Restoration::default()));
+        }
+        // A conversion recognizes the table's history by its manifests, which pinning may change.
+        let table = Arc::new(self.convert_table(table).await?.into_owned());
+        self.promote_orphaned_parts(self.pin_scan_list(&table).await?).await
+    }
+
+    /// Commits a version in which table `name` has the rows that it had in version `number`. It writes no data.
+    pub async fn restore_table(&self, name: &str, number: u64) -> Result<Restoration> {
         let base = self.load_latest_version().await?;
         let not_found = || CatalogError::TableNotInVersion { name: name.to_owned(), number };
         if number == 0 {
@@ -67,19 +115,28 @@ impl Catalog {
         }
         let source = self.load_ancestor(std::future::ready(Ok(base.clone())), number).await?;
         if source.materializations.contains_key(&name.to_ascii_lowercase()) {
-            return self.restore_view(base, &source, &name.to_ascii_lowercase()).await;
+            let version_number = self.restore_view(base, &source, &name.to_ascii_lowercase()).await?;
+            return Ok(Restoration { version_number, ..Restoration::default() });
         }
         let (name, table) =
             source.tables.iter().find(|(other, _)| other.eq_ignore_ascii_case(name)).ok_or_else(not_found)?;
-        let table = self.pin_scan_list(table).await;
+        let table = Box::pin(self.prepare_table(table)).await;
         if table.is_err() {
             // If the version has expired meanwhile, that is the cause.
             self.load_version(Some(number)).await?;
         }
-        let mut table = table?;
+        let (mut table, restoration) = table?;
         if base.find_table(name).is_some_and(|current| !current.settings.drops_missing_files) {
             // A choice that was withdrawn must not let a later refresh remove rows.
             Arc::make_mut(&mut table).settings.drops_missing_files = false;
+        }
+        if source.has_earlier_format() {
+            // The `gc` of an earlier release would delete the files that return.
+            let barrier_number = match base.has_earlier_format() {
+                true => self.commit_unchanged_version(base.clone()).await?,
+                false => base.number,
+            };
+            self.store_release_barrier(barrier_number).await?;
         }
         let table = &table;
         let edit_version = async |mut version: DatasetVersion| {
@@ -93,8 +150,14 @@ impl Catalog {
                 return Err(CatalogError::TableChangedDuringRestore(name.clone()));
             }
             version.insert_table(name, Arc::clone(table));
+            // A refresh that has listed the table's URL earlier must list it again.
+            version.record_listing(name);
             Ok(Some(version))
         };
-        Ok(self.update_version(base.clone(), edit_version).await?.expect("the edit returns a version or an error"))
+        let version_number = self.update_version(base.clone(), edit_version).await?;
+        Ok(Restoration {
+            version_number: version_number.expect("the edit returns a version or an error"),
+            ..restoration
+        })
     }
 }

@@ -22,6 +22,8 @@ pub struct DatasetVersion {
     /// A label, not an identity. Like `statement`, it is empty before format 4.
     pub author: String,
     pub statement: String,
+    /// The `COLDQ_URL` of the client that committed it, if that is not the catalog's own URL. A copy has none.
+    pub(crate) installation_url: Option<ObjectLocation>,
     /// The format of the stored record.
     pub(crate) format: u32,
     pub(crate) ancestry: Ancestry,
@@ -99,6 +101,8 @@ impl DatasetVersion {
 pub struct Catalog {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) root: ObjectLocation,
+    /// This client's `COLDQ_URL`, if that is not the catalog's own URL.
+    pub(crate) installation_url: Option<ObjectLocation>,
     pub(super) deadline: Option<Deadline>,
     pub(super) author: String,
     pub(super) statement: String,
@@ -110,6 +114,7 @@ impl Catalog {
         Self {
             store,
             root: coldq_url.join("catalog/"),
+            installation_url: None,
             deadline: None,
             author: String::new(),
             statement: String::new(),
@@ -122,11 +127,22 @@ impl Catalog {
         Self { deadline: Some(deadline), ..self }
     }
 
+    /// Returns the catalog as a client sees it whose queries and results are under `coldq_url`.
+    pub fn with_installation(self, coldq_url: &ObjectLocation) -> Self {
+        let installation_url = (coldq_url.join("catalog/") != self.root).then(|| coldq_url.join(""));
+        Self { installation_url, ..self }
+    }
+
     /// Returns a catalog that stores `author` and the start of `statement` in each version that it commits.
     pub fn with_provenance(self, author: &str, statement: &str) -> Self {
         let (start, rest) = statement.split_at(statement.floor_char_boundary(MAX_STATEMENT_BYTES));
         let ellipsis = if rest.is_empty() { "" } else { "..." };
         Self { author: author.to_owned(), statement: format!("{start}{ellipsis}"), ..self }
+    }
+
+    /// Returns this catalog's root, and that of the catalog at the client's `COLDQ_URL` if it is another.
+    pub(crate) fn iterate_managed_roots(&self) -> impl Iterator<Item = ObjectLocation> {
+        std::iter::once(self.root.clone()).chain(self.installation_url.as_ref().map(|url| url.join("catalog/")))
     }
 
     pub fn get_root(&self) -> &ObjectLocation {

@@ -54,6 +54,12 @@ struct VersionMessage {
     /// An encoded [`DatasetMessage`]. Its length shows whether decoding dropped a field.
     #[prost(bytes = "bytes", tag = 10)]
     dataset: Bytes,
+    /// See [`DatasetVersion::installation_url`].
+    #[prost(string, optional, tag = 11)]
+    installation_url: Option<String>,
+    /// The root of the catalog at the commit. It is set with `installation_url`, which says nothing about a copy.
+    #[prost(string, optional, tag = 12)]
+    catalog_root: Option<String>,
 }
 
 #[derive(Message)]
@@ -86,7 +92,7 @@ fn encode_message(message: &VersionMessage) -> Result<Bytes> {
     Ok([&FORMAT_VERSION.to_le_bytes()[..], &compress_bytes(&message.encode_to_vec())?].concat().into())
 }
 
-pub(super) fn encode_version(version: &DatasetVersion) -> Result<Bytes> {
+pub(super) fn encode_version(version: &DatasetVersion, root: &ObjectLocation) -> Result<Bytes> {
     let tables = version.tables.iter().map(|(name, table)| Ok((name.clone(), TableMessage::from_record(table)?)));
     let stored_partitions = version
         .stored_partitions
@@ -119,10 +125,12 @@ pub(super) fn encode_version(version: &DatasetVersion) -> Result<Bytes> {
         ancestor_etag_hash: version.listing_state.ancestor_etag_hash,
         is_superseded_history: version.is_superseded_history,
         dataset: dataset.encode_to_vec().into(),
+        installation_url: version.installation_url.as_ref().map(ObjectLocation::to_string),
+        catalog_root: version.installation_url.as_ref().map(|_| root.to_string()),
     })
 }
 
-fn decode_current_format(record: &[u8]) -> Result<DatasetVersion> {
+fn decode_current_format(record: &[u8], root: &ObjectLocation) -> Result<DatasetVersion> {
     let message = VersionMessage::decode(Bytes::from(decompress_bytes(record)?))?;
     if let Some(feature) = message.required_features.into_iter().find(|name| !KNOWN_FEATURES.contains(&name.as_str())) {
         return Err(CatalogError::UnknownFeature { number: message.number, feature });
@@ -136,11 +144,13 @@ fn decode_current_format(record: &[u8]) -> Result<DatasetVersion> {
         let hash = hash.try_into().ok().filter(|_| number < message.number).map(u128::from_be_bytes);
         Ok((number, hash.ok_or_else(|| CatalogError::CorruptRecord(format!("ancestor {number} is invalid")))?))
     });
+    let installation_url = message.installation_url.filter(|_| message.catalog_root == Some(root.to_string()));
     Ok(DatasetVersion {
         number: message.number,
         created_unix_ms: message.created_unix_ms,
         author: message.author,
         statement: message.statement,
+        installation_url: installation_url.map(|url| url.parse()).transpose().map_err(CatalogError::CorruptRecord)?,
         format: FORMAT_VERSION,
         ancestry: Ancestry { hash: 0, ancestor_hashes: hashes.collect::<Result<_>>()? },
         listing_state: ListingState { ancestor_etag_hash: message.ancestor_etag_hash, ..ListingState::default() },
@@ -164,7 +174,7 @@ impl Catalog {
             .ok_or_else(|| CatalogError::CorruptRecord(format!("`{location}` is truncated")))?;
         let format = u32::from_le_bytes(*header);
         let mut version = match format {
-            FORMAT_VERSION => decode_current_format(record)?,
+            FORMAT_VERSION => decode_current_format(record, &self.root)?,
             1..FORMAT_VERSION => self.decode_legacy_version(format, record)?,
             actual => {
                 let object = format!("`{location}`");
@@ -224,7 +234,8 @@ mod tests {
         let mut version = store_later_version(0, Vec::new()).await?.load_version(None).await?;
         for (has_deletions, expected) in [(false, &[][..]), (true, &[DELETION_FEATURE])] {
             Arc::make_mut(version.find_table_mut("t").unwrap()).settings.has_deletions = has_deletions;
-            let message = VersionMessage::decode(&decompress_bytes(&encode_version(&version)?[4..])?[..])?;
+            let body = encode_version(&version, &ObjectLocation::new("bucket", "catalog/"))?;
+            let message = VersionMessage::decode(&decompress_bytes(&body[4..])?[..])?;
             assert_eq!(message.required_features, expected);
         }
         Ok(())

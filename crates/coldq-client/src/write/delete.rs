@@ -124,20 +124,21 @@ impl StatementContext<'_> {
         Ok(Selection { result, row_count, next_table: Some(next_table) })
     }
 
-    /// `cost` is that of the earlier runs, and gains that of this one.
-    async fn run_deletion(&self, delete: &Delete, cost: &mut QueryCost) -> Result<Change> {
+    /// Returns the run, its commit, and the number of the version that it has read. `query_ids` gains its queries.
+    async fn run_deletion(
+        &self,
+        delete: &Delete,
+        earlier_cost: QueryCost,
+        query_ids: &mut Vec<QueryId>,
+    ) -> Result<(Write, Result<Option<u64>>, u64)> {
         let PreparedDeletion { mut statement, version, stored_table, table } =
-            self.prepare_deletion(delete, *cost).await?;
+            self.prepare_deletion(delete, earlier_cost).await?;
         let (name, reads) = (&delete.table_name.shared_name, statement.get_reads().clone());
         let (deadline, row_schema) = (statement.deadline.clone(), statement.get_row_schema());
-        let (uploads, mut query_ids) = (std::mem::take(&mut statement.uploads), Vec::new());
-        let selection = self.run_queries(statement, (name, &table), &mut query_ids).await;
+        let uploads = std::mem::take(&mut statement.uploads);
+        let selection = self.run_queries(statement, (name, &table), query_ids).await;
         uploads.delete_objects(&*self.connection.cloud.store).await;
-        if let Err(error) = &selection {
-            self.connection.record_write_outcome(&query_ids, &describe_failure(error), None, &deadline).await;
-        }
         let Selection { result, row_count, next_table } = selection?;
-        *cost = result.report.get_cost();
         let write = Write {
             connection: self.connection.with_new_meter(),
             deadline,
@@ -148,25 +149,35 @@ impl StatementContext<'_> {
             reads,
             row_schema,
             result,
-            query_ids,
+            query_ids: query_ids.clone(),
         };
         let (read_number, mut commit) = (version.number, Ok(None));
         if let Some(next) = next_table {
             let change = TableChange::Delete { planned: stored_table, next };
             commit = write.commit_change(version, (name, &table), &change).await.map(Some);
         }
-        let change = write.finish_write(name, commit).await?;
-        let description = format!("deleted {} from table `{name}`", format_count(row_count, "row"));
-        Ok(Change { description, dataset_version: change.dataset_version.or(Some(read_number)), ..change })
+        Ok((write, commit, read_number))
     }
 
+    /// The queries of all runs get the statement's outcome, at its end: a conflict is not final while a run follows.
     pub(crate) async fn delete_rows(&self, delete: &Delete) -> Result<Change> {
-        let (mut cost, mut run_count) = (QueryCost::default(), 1);
-        loop {
-            match Box::pin(self.run_deletion(delete, &mut cost)).await {
-                Err(ClientError::TableChanged(_)) if run_count < MAX_RUN_COUNT => run_count += 1,
-                outcome => return outcome,
+        let (mut cost, mut run_count, mut query_ids) = (QueryCost::default(), 1, Vec::new());
+        let (write, commit, read_number) = loop {
+            match Box::pin(self.run_deletion(delete, cost, &mut query_ids)).await {
+                Ok((write, Err(ClientError::TableChanged(_)), _)) if run_count < MAX_RUN_COUNT => {
+                    (cost, run_count) = (write.result.report.get_cost(), run_count + 1);
+                }
+                Ok(run) => break run,
+                Err(error) => {
+                    let deadline = self.options.create_deadline(self.watcher);
+                    self.connection.record_write_outcome(&query_ids, &describe_failure(&error), &deadline).await;
+                    return Err(error);
+                }
             }
-        }
+        };
+        let name = &delete.table_name.shared_name;
+        let description = format!("deleted {} from table `{name}`", format_count(write.deleted_row_count, "row"));
+        let change = write.finish_write(name, commit).await?;
+        Ok(Change { description, dataset_version: change.dataset_version.or(Some(read_number)), ..change })
     }
 }

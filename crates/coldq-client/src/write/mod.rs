@@ -104,7 +104,8 @@ impl Connection {
         };
         let write = write_files.await;
         if let Err(error) = &write {
-            self.record_write_outcome(&query_ids, &describe_failure(error), Some(&sink.directory), &deadline).await;
+            let deletion = self.discard_files(&sink.directory, None, &deadline);
+            join(self.record_write_outcome(&query_ids, &describe_failure(error), &deadline), deletion).await;
         }
         write
     }
@@ -145,12 +146,11 @@ impl Write {
 
     /// Stores the record of this write's files, and deletes those of the attempts that lost.
     async fn commit_files(&self) -> Result<()> {
-        let catalog = self.get_catalog();
-        let record =
-            WriteRecord { file_urls: self.indexed_files.iter().map(|indexed| indexed.file.key.clone()).collect() };
-        let deletion = catalog.delete_written_files(&self.directory, &record.file_urls);
-        let commit = join(catalog.commit_write(&self.directory, &record), deletion);
-        Ok(self.deadline.run_step(async { commit.await.0 }).await?)
+        let record = WriteRecord {
+            file_urls: self.indexed_files.iter().map(|indexed| indexed.file.key.clone()).collect(),
+            query_id: Some(self.result.report.record.query_id),
+        };
+        Ok(self.deadline.run_step(self.get_catalog().commit_write(&self.directory, &record)).await?)
     }
 
     /// Commits `change`, which has the written files, to table `name`, and returns the version's number. `planned` is the
@@ -185,7 +185,7 @@ impl Write {
             }
             let Some(table) = version.find_table_mut(name) else { return Result::Ok(None) };
             let skipped_numbers = match change {
-                TableChange::Insert(_) if table.is_same_table(planned) => {
+                TableChange::Insert(_) if table.accepts_files_of(planned) => {
                     checked_number.load(Ordering::Relaxed) + 1..number
                 }
                 // A part is valid in any table that has its sources, whose keys name no bucket.

@@ -29,17 +29,31 @@ pub(super) fn describe_failure(error: &ClientError) -> WriteOutcome {
 }
 
 impl Connection {
-    /// Stores `outcome` for the history, and deletes `unused_directory`. Garbage collection deletes what this misses.
+    /// Stores `outcome` for the history.
     pub(super) async fn record_write_outcome(
         &self,
         query_ids: &[QueryId],
         outcome: &WriteOutcome,
-        unused_directory: Option<&ObjectLocation>,
         deadline: &Deadline,
     ) {
         let records = query_ids.iter().map(|&query_id| self.queries.store_write_outcome(query_id, outcome));
-        let deletion = unused_directory.map(|directory| self.delete_objects(directory, Duration::ZERO));
-        deadline.run_final_step(join(join_all(records.collect_vec()), join_all(deletion))).await;
+        deadline.run_final_step(join_all(records.collect_vec())).await;
+    }
+
+    /// Deletes the files of a write that no version will name. `query_id` is that of its successful query, if it has
+    /// one. Garbage collection deletes what this misses.
+    pub(super) async fn discard_files(
+        &self,
+        directory: &ObjectLocation,
+        query_id: Option<QueryId>,
+        deadline: &Deadline,
+    ) {
+        let catalog = self.get_catalog();
+        if catalog.is_written(directory) {
+            deadline.run_final_step(catalog.discard_write(directory, query_id)).await;
+        } else if self.is_staging_directory(directory) {
+            deadline.run_final_step(self.delete_objects(directory, Duration::ZERO)).await;
+        }
     }
 
     /// `commit` has the number of the version that names the files, if one does. The files stay only if one may.
@@ -64,7 +78,8 @@ impl Connection {
             ),
             Err(error) => (describe_failure(error), error.is_outcome_unknown()),
         };
-        let unused_directory = (!keeps_files).then_some(&write.directory);
-        self.record_write_outcome(&write.query_ids, &outcome, unused_directory, deadline).await;
+        let deletion =
+            (!keeps_files).then(|| self.discard_files(&write.directory, Some(write.last_query_id), deadline));
+        join(self.record_write_outcome(&write.query_ids, &outcome, deadline), join_all(deletion)).await;
     }
 }

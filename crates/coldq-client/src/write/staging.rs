@@ -27,6 +27,10 @@ impl Connection {
             .join(&format!("{DIRECTORY_NAME_PREFIX}{:032x}/", draw_system_random::<u128>()))
     }
 
+    pub(super) fn is_staging_directory(&self, directory: &ObjectLocation) -> bool {
+        directory.to_string().starts_with(&self.locate_staging_prefix().to_string())
+    }
+
     /// Stores `uploads`, so that `gc` aborts them if the client is killed. Their parts are billed, and no listing shows them.
     pub(super) async fn record_uploads(&self, directory: &ObjectLocation, uploads: &[MultipartUpload]) -> Result<()> {
         let body = serde_json::to_vec(uploads).expect("an upload has only strings");

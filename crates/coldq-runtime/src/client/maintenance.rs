@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use coldq_aws::{ObjectLocation, ObjectSummary};
+use coldq_aws::{ObjectLocation, ObjectSummary, is_age_plausible};
 use coldq_protocol::{FailureKind, QueryFailure, QueryId, QueryRecord, encode_record};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -110,7 +110,9 @@ impl QueryClient {
         let clock = self.platform.synchronize_clock();
         let old_outcomes =
             outcomes.iter().filter(|outcome| clock.get_time_since(outcome.modified_unix_ms) >= retention);
-        let old_ids: BTreeSet<QueryId> = old_outcomes.filter_map(|outcome| parse_query_id(&prefix, outcome)).collect();
+        let old_ids: BTreeSet<QueryId> = (old_outcomes.filter_map(|outcome| parse_query_id(&prefix, outcome)))
+            .filter(|query_id| is_age_plausible(retention, query_id.get_created_unix_ms(), self.platform.get_unix_ms()))
+            .collect();
         let running_queries = self.list_running_queries().await?;
         let query_ids = &old_ids - &running_queries.into_iter().flat_map(|stored| stored.input_query_ids).collect();
         let deletions =

@@ -89,7 +89,7 @@ impl Simulation {
         let recent_number = self.observer.load_version(None).await?.number.saturating_sub(rng.random_range(0..4));
         let (number, effect) = match rng.random_range(0..10) {
             0..4 => self.write_file(catalog, name, rng.random_bool(0.4)).await?,
-            4..8 => (catalog.restore_table(name, recent_number).await?, Effect::Restored(recent_number)),
+            4..8 => (catalog.restore_table(name, recent_number).await?.version_number, Effect::Restored(recent_number)),
             _ => return collect_garbage(catalog, recent_number).await,
         };
         self.effects.borrow_mut().push((number, name, effect));
