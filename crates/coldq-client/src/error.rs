@@ -49,6 +49,13 @@ pub enum ClientError {
     #[error("table `{0}` was changed by another statement meanwhile, so nothing was committed")]
     TableChanged(String),
 
+    /// `number` is the last version that the refresh has committed.
+    #[error(
+        "the refresh of view `{name}` has committed dataset version {number}, and then stopped: {}",
+        format_step_error(cause)
+    )]
+    UnfinishedRefresh { name: String, number: u64, cause: Box<Self> },
+
     #[error("the input ends inside a transaction, which stores nothing; end it with COMMIT in the same text or script")]
     UnfinishedTransaction,
 
@@ -86,6 +93,19 @@ fn get_failure_hint(failure: &QueryFailure) -> String {
     if failure.kind == FailureKind::CostLimit { format!("; {COST_LIMIT_HINT}") } else { String::new() }
 }
 
+/// Leaves out the claim that the statement has changed nothing, which holds only for its last step.
+fn format_step_error(error: &ClientError) -> String {
+    match error {
+        ClientError::Catalog(CatalogError::Interrupted) | ClientError::PlanningInterrupted => {
+            "it was interrupted".into()
+        }
+        ClientError::Catalog(CatalogError::TimedOut(timeout)) => {
+            format!("it did not finish within its timeout of {timeout:?}")
+        }
+        _ => error.to_string(),
+    }
+}
+
 impl ClientError {
     pub fn is_over_cost_limit(&self) -> bool {
         self.get_failure_kind() == FailureKind::CostLimit
@@ -103,6 +123,7 @@ impl ClientError {
     pub(crate) fn get_failure_kind(&self) -> FailureKind {
         match self {
             Self::Failed { failure, .. } | Self::Runtime(RuntimeError::Failed(failure)) => failure.kind,
+            Self::UnfinishedRefresh { cause, .. } => cause.get_failure_kind(),
             Self::CostLimit { .. } => FailureKind::CostLimit,
             Self::RolledBack | Self::PlanningInterrupted | Self::Catalog(CatalogError::Interrupted) => {
                 FailureKind::Cancelled

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::datatypes::DataType;
+use coldq_aws::StorageClass;
 use coldq_catalog::{
     Catalog, CatalogError, DataFile, DatasetVersion, Part, TableColumn, TableFiles, TableOrder, TableRecord, TableState,
 };
@@ -196,7 +197,9 @@ impl TableOptimizer<'_> {
             if state.get_parts().iter().any(Part::is_outdated) {
                 return Err(CatalogError::RefreshRequired(table.url.clone()).into());
             }
-            let units = list_unsorted_units(&files, &state, &order)?;
+            let mut units = list_unsorted_units(&files, &state, &order)?;
+            // The step of an archived file fails, which must not keep the others from starting.
+            units.sort_by_key(|unit| unit.files.iter().any(|file| file.storage_class == StorageClass::Archived));
             let parts = state.plan_parts(units.iter().map(|unit| &unit.files[..]), &order)?;
             Result::Ok((order, files, std::iter::zip(units, parts)))
         };

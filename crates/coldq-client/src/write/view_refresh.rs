@@ -69,9 +69,25 @@ impl Connection {
 impl ViewRefresher<'_> {
     /// Passes each step that has stored rows to `report_step`. Returns the last version that it committed or read.
     pub async fn refresh_view(&mut self, name: &str, report_step: impl Fn(&Change)) -> Result<u64> {
-        let name = &name.to_ascii_lowercase();
+        let mut committed_number = None;
+        let result = Box::pin(self.run_steps(&name.to_ascii_lowercase(), report_step, &mut committed_number)).await;
+        result.map_err(|cause| match committed_number {
+            Some(number) => ClientError::UnfinishedRefresh { name: name.to_owned(), number, cause: Box::new(cause) },
+            None => cause,
+        })
+    }
+
+    /// Sets `committed_number` to each version that it commits before its end.
+    async fn run_steps(
+        &mut self,
+        name: &str,
+        report_step: impl Fn(&Change),
+        committed_number: &mut Option<u64>,
+    ) -> Result<u64> {
         // Partitions before this one are not visited again, so that concurrent writers cannot prolong the refresh.
         let (mut start, mut is_repaired) = (VALUE_RANGE.start, false);
+        // Partitions that cannot be planned, as with an archived input, are skipped. The first error ends the refresh.
+        let (mut first_error, mut max_row_count) = (None, MAX_STEP_ROW_COUNT);
         loop {
             let options = QueryOptions {
                 start_time: self.options.start_time.or_else(|| Some(Instant::now())),
@@ -90,47 +106,58 @@ impl ViewRefresher<'_> {
                 let repaired = deadline.run_step(catalog.repair_partitions(&state.stored)).await?;
                 is_repaired = repaired == *state.stored;
                 if !is_repaired {
-                    commit_record(repaired).await?;
+                    *committed_number = commit_record(repaired).await?.or(*committed_number);
                     continue;
                 }
             }
-            if let Some((range, statement, sink)) = self.plan_step(version, (name, state), start, &options).await? {
-                match self.run_step(version, (name, state), range.clone(), statement, sink).await? {
-                    Some(change) => report_step(&change),
-                    None => continue,
+            match self.plan_step(version, (name, state), (start, max_row_count), &options).await {
+                Some((range, Ok((statement, sink)))) => {
+                    let step = self.run_step(version, (name, state), range.clone(), statement, sink).await?;
+                    let Some(change) = step else { continue };
+                    (*committed_number, start, max_row_count) = (change.dataset_version, range.end, MAX_STEP_ROW_COUNT);
+                    report_step(&change);
                 }
-                start = range.end;
-            } else if let Some(number) = commit_record(
-                deadline.run_step(catalog.merge_partitions(&state.stored, &state.partitions, None)).await?,
-            )
-            .await?
-            {
-                return Ok(number);
+                Some((range, Err(error @ ClientError::Planning(_)))) => {
+                    (first_error, start, max_row_count) = (first_error.or(Some(error)), range.end, 0);
+                }
+                Some((_, Err(error))) => return Err(error),
+                None => {
+                    first_error.take().map_or(Ok(()), Err)?;
+                    let merge = catalog.merge_partitions(&state.stored, &state.partitions, None);
+                    if let Some(number) = commit_record(deadline.run_step(merge).await?).await? {
+                        return Ok(number);
+                    }
+                }
             }
         }
     }
 
-    /// Returns the largest step from `start` on whose estimate is well within the cost limit, or else the smallest.
+    /// Returns the largest step from `start` on, with at most `max_row_count` rows, that can be planned and whose estimate
+    /// is well within the cost limit, or else the smallest.
     async fn plan_step(
         &self,
         version: &DatasetVersion,
         view: (&str, &ViewState),
-        start: i128,
+        (start, max_row_count): (i128, u64),
         options: &QueryOptions,
-    ) -> Result<Option<(PartitionRange, PreparedStatement, FileSink)>> {
-        let row_counts = std::iter::successors(Some(MAX_STEP_ROW_COUNT), |&count| (count > 0).then_some(count / 2));
+    ) -> Option<(PartitionRange, Result<(PreparedStatement, FileSink)>)> {
+        let row_counts = std::iter::successors(Some(max_row_count), |&count| (count > 0).then_some(count / 2));
         let ranges = row_counts.filter_map(|row_count| view.1.partitions.choose_step(start, row_count)).dedup();
         let mut step = None;
         for range in ranges.collect_vec() {
-            let (statement, sink) =
-                self.connection.plan_partitions(version, view, range.clone(), options, self.watcher).await?;
-            let is_affordable = statement.estimate_cost_dollars() <= STEP_COST_FRACTION * options.max_cost_dollars;
-            step = Some((range, statement, sink));
-            if is_affordable {
+            let plan = self.connection.plan_partitions(version, view, range.clone(), options, self.watcher).await;
+            let is_final = match &plan {
+                Ok((statement, _)) => {
+                    statement.estimate_cost_dollars() <= STEP_COST_FRACTION * options.max_cost_dollars
+                }
+                Err(error) => !matches!(error, ClientError::Planning(_)),
+            };
+            step = Some((range, plan));
+            if is_final {
                 break;
             }
         }
-        Ok(step)
+        step
     }
 
     /// Returns `None` if another command has changed the view or its stored partitions first.
@@ -143,7 +170,11 @@ impl ViewRefresher<'_> {
         sink: FileSink,
     ) -> Result<Option<Change>> {
         let destination = format!("view `{name}` for {}", state.format_partitions(&range));
-        let write = self.connection.run_write(statement, sink, self.watcher).await?;
+        let write = self.connection.run_write(statement, sink, self.watcher).await;
+        if let Err(ClientError::Failed { report, .. }) = &write {
+            self.remaining_dollars -= report.get_cost().dollars;
+        }
+        let write = write?;
         self.remaining_dollars -= write.result.report.get_cost().dollars;
         let commit_partitions = async {
             write.commit_files().await?;

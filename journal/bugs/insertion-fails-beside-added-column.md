@@ -1,0 +1,13 @@
+# An `INSERT` failed because a refresh added a column
+
+**Found by** the models that tested writes (WRI12) and histories (HIS10).
+
+**Symptom.** "table was changed by another statement", although it was neither dropped nor replaced.
+
+**Cause.** The commit required the same list of columns as at planning.
+
+**Fix.** It requires that each planned column still exists with its type. The others are NULL, as if the insertion had come first.
+
+**Limit.** A refresh that removes or retypes a column still fails the insertion, which commits nothing. That refresh has not checked the inserted values against the new type.
+
+**Test.** `tests/catalog/test_concurrent_write_reports.py::test_insertion_succeeds_beside_a_refresh_that_adds_a_column`.
