@@ -197,3 +197,46 @@ def test_later_declaration_does_not_refuse_a_pinned_version(load_catalog):
         if "does not exist" not in stderr:
             are_refused.append("an earlier release" in stderr)
     assert are_refused[:3] == [False, False, True]
+
+
+def test_restore_of_a_removed_table_keeps_its_refusal(load_catalog):
+    catalog, sql = load_catalog("version-2-removed"), "SELECT price FROM rounded"
+    catalog.run_table_command("restore", "rounded", "--dataset-version", "5")
+    assert "coldq table refresh" in get_error(catalog.cloud, "query", sql)
+    catalog.run_table_command("refresh", "rounded")
+    assert catalog.run_sql(sql) == ["16777217.25"]
+
+
+def test_sorted_copy_of_a_hidden_file_is_refused_until_accepted(load_catalog):
+    catalog, sql = load_catalog("version-2-removed"), "SELECT count(*) FROM doubled"
+    assert "_copy/0.parquet" in get_error(catalog.cloud, "query", sql)
+    catalog.delete_file("doubled/_copy/0.parquet")
+    catalog.run_table_command("refresh", "doubled")
+    assert "accept-values doubled" in get_error(catalog.cloud, "query", sql)
+    catalog.run_table_command("accept-values", "doubled")
+    assert catalog.run_sql(sql) == ["4"]
+
+
+@pytest.mark.parametrize(
+    ("name", "table", "column", "expected"),
+    [
+        ("version-1-mistyped", "floats", "k", ["16777217.0", "0.5"]),
+        ("version-1-mistyped", "doubles", "coalesce(k, 0)", ["0", str(2**53 + 1)]),
+        ("version-2-mistyped", "letters", '"δ"', ["2"]),
+        ("version-2-mistyped", "times", "hour(k::TIMESTAMP)", ["0", "10"]),
+    ],
+)
+def test_changed_values_are_refused_until_a_refresh(load_catalog, name, table, column, expected):
+    catalog, sql = load_catalog(name), f"SELECT {column} FROM {table} ORDER BY id"
+    assert "coldq table refresh" in get_error(catalog.cloud, "query", sql)
+    if name == "version-1-mistyped":
+        assert catalog.run_sql("SELECT k FROM small ORDER BY id") == ["7.0", "0.5"]
+    catalog.run_table_command("refresh", table)
+    assert catalog.run_sql(sql) == expected
+
+
+def test_deletion_from_a_copy_of_format_2_asks_for_a_refresh(load_catalog):
+    catalog, sql = load_catalog("version-3-approximate"), "DELETE FROM t WHERE id = 2"
+    assert "coldq table refresh" in get_error(catalog.cloud, "query", sql)
+    catalog.run_table_command("refresh", "t")
+    assert catalog.run_sql(f"{sql}; FROM t ORDER BY id") == ["1", "3"]

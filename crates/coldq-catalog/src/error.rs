@@ -248,10 +248,10 @@ pub enum CatalogError {
     OutdatedValues { table: String, subject: String, cause: String },
 
     #[error(
-        "an earlier release may have misread column `{column}` of table `{table}`: {cause}. No original can replace \
+        "an earlier release may have misread {subject} of table `{table}`: {cause}. No original can replace \
          those values; set COLDQ_ACCEPT_VALUES={table} to inspect them, and run `coldq table accept-values {table}` to keep them"
     )]
-    UnverifiedValues { table: String, column: String, cause: String },
+    UnverifiedValues { table: String, subject: String, cause: String },
 
     #[error(
         "files under a name that starts with `.` or `_` may be data or copies of data: file_count={file_count}, the first \

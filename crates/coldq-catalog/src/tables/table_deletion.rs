@@ -43,9 +43,14 @@ impl Catalog {
             return Err(CatalogError::RefreshRequired(record.url.clone()));
         }
         let deletions = rows.divide_among_files(files.iterate_files(), &record.position_gaps)?;
+        let sources = state.list_divided_sources(&deletions);
+        // Format 2 recorded too little of its originals to read them.
+        if sources.iter().any(|indexed| indexed.file.size == crate::upgrade::UNKNOWN_SIZE) {
+            return Err(CatalogError::RefreshRequired(record.url.clone()));
+        }
         Ok(PlannedDeletion {
             row_count: deletions.values().map(|deletion| deletion.row_count).sum(),
-            sources: state.list_divided_sources(&deletions),
+            sources,
             statistics: files.index_statistics(),
             files,
             state,

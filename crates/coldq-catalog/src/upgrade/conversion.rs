@@ -58,7 +58,7 @@ impl Catalog {
         )?;
         let history = match writes.is_empty() || record.is_created() {
             true => Format2History::default(),
-            false => self.read_format_2_history(&origin.table_name, u64::MAX).await?,
+            false => self.read_format_2_history((&origin.table_name, record), u64::MAX).await?,
         };
         let mut upgrade = UpgradeState { origin: None, ..record.upgrade.clone() };
         upgrade.outdated_columns = self.find_misindexed_columns(record, origin).await?;

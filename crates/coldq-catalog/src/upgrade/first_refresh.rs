@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use coldq_aws::{ObjectSummary, StorageClass};
 
-use super::UpgradeState;
+use super::misindexed_tables::find_hidden_file;
+use super::{ALL_ROWS, UpgradeState};
 use crate::TableRecord;
 use crate::tables::state::{RememberedFile, RememberedFiles, TableState};
 
 /// Differs from the size of every Parquet file, so the next refresh reads the footer and describes the file anew.
-pub(super) const UNKNOWN_SIZE: u64 = 0;
+pub(crate) const UNKNOWN_SIZE: u64 = 0;
 
 impl TableRecord {
     /// Makes a refresh with the listing `objects` read again what formats 1 and 2 have indexed. `state` is that of this
@@ -22,7 +23,14 @@ impl TableRecord {
             let group = RememberedFiles { files: moved_files, ranges: Vec::new(), is_ignored: true };
             state.to_mut().remembered_files.push(group);
         }
-        let outdated_columns = std::mem::take(&mut next.outdated_columns);
+        let mut outdated_columns = std::mem::take(&mut next.outdated_columns);
+        if outdated_columns.remove(ALL_ROWS).is_some() {
+            // A refresh cannot take the rows of a hidden file out of a promoted copy.
+            let sources = state.promoted_parts.iter().flat_map(|part| &part.sources).map(|indexed| &indexed.file);
+            let files = sources.filter(|file| !file.is_written()).map(|file| (&file.key, None)).collect();
+            next.unverified_columns
+                .extend(find_hidden_file(&self.url, files).map(|cause| (ALL_ROWS.to_owned(), cause)));
+        }
         if state.promoted_parts.iter().flat_map(|part| &part.columns).any(|column| column.reader_revision == 0) {
             next.unverified_columns.extend(outdated_columns);
         }

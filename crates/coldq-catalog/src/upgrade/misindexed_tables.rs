@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use coldq_aws::list_objects_concurrently;
+use coldq_aws::{ObjectLocation, list_objects_concurrently};
 use itertools::Itertools;
 
 use super::{ALL_ROWS, Origin, Refusals};
@@ -22,6 +22,19 @@ fn has_hidden_symbol(key: &str) -> bool {
     key.split('/').filter(|name| name.starts_with(['.', '_'])).map(is_symbol).all_equal_value() == Ok(true)
 }
 
+/// Describes one of `files` that a listing of `url` now refuses for its name. Each has a key, and an ETag if it is known
+/// to have rows: all empty files may have the same.
+pub(super) fn find_hidden_file(url: &ObjectLocation, files: Vec<(&String, Option<&String>)>) -> Option<String> {
+    let reveal_key = |key: &str| key.split('/').map(|name| name.trim_start_matches(['.', '_'])).join("/");
+    let get_identifiers = |(key, etag): &(&String, Option<&String>)| etag.cloned().into_iter().chain([reveal_key(key)]);
+    let repeated: HashSet<String> = files.iter().flat_map(get_identifiers).duplicates().collect();
+    let checked_files = files
+        .iter()
+        .filter(|file| !has_hidden_symbol(file.0) || get_identifiers(file).any(|id| repeated.contains(&id)));
+    let matcher = KeyMatcher::new(url, files.first().map(|(key, _)| key.as_str()));
+    matcher.check_keys(checked_files.map(|(key, _)| key.as_str())).err().map(|error| error.to_string())
+}
+
 impl Catalog {
     /// Covers all but what [`Self::check_log`] does.
     pub(super) async fn find_misindexed_columns(&self, record: &TableRecord, origin: &Origin) -> Result<Refusals> {
@@ -29,8 +42,13 @@ impl Catalog {
             return Ok(Refusals::new());
         }
         let url_columns = origin.url_columns.iter().map(|name| (name.clone(), URL_CAUSE.to_owned()));
-        let cause = self.find_refused_file(record, origin).await?;
-        Ok(url_columns.chain(cause.map(|cause| (ALL_ROWS.to_owned(), cause))).collect())
+        let mut files = self.load_files(record, &[]).await?.table.file_lists.concat();
+        files.retain(|file| !file.is_written() && file.row_count > 0);
+        let cause = self.find_refused_file(record, origin, &files).await?;
+        Ok(url_columns
+            .chain(self.find_mistyped_columns(record, &files).await?)
+            .chain(cause.map(|cause| (ALL_ROWS.to_owned(), cause)))
+            .collect())
     }
 
     /// Returns the refusals of a Delta Lake or Iceberg table.
@@ -46,19 +64,21 @@ impl Catalog {
     }
 
     /// Both formats took files that a listing now refuses for their names, and format 1 those that a log has replaced.
-    async fn find_refused_file(&self, record: &TableRecord, origin: &Origin) -> Result<Option<String>> {
-        let mut files = self.load_files(record, &[]).await?.table.file_lists.concat();
-        files.retain(|file| !file.is_written() && file.row_count > 0);
-        let reveal_key =
-            |file: &DataFile| file.key.split('/').map(|name| name.trim_start_matches(['.', '_'])).join("/");
-        let get_identifiers = |file: &DataFile| [reveal_key(file), file.etag.clone()];
-        let repeated: HashSet<String> = files.iter().flat_map(get_identifiers).duplicates().collect();
-        let checked_files = (files.iter()).filter(|file| {
-            !has_hidden_symbol(&file.key) || get_identifiers(file).iter().any(|id| repeated.contains(id))
-        });
-        let matcher = KeyMatcher::new(&record.url, files.first().map(|file| file.key.as_str()));
-        if let Err(error) = matcher.check_keys(checked_files.map(|file| file.key.as_str())) {
-            return Ok(Some(error.to_string()));
+    async fn find_refused_file(
+        &self,
+        record: &TableRecord,
+        origin: &Origin,
+        files: &[DataFile],
+    ) -> Result<Option<String>> {
+        let writes = match self.read_legacy_writes(record).await {
+            Err(CatalogError::WriteRecordMissing(_)) => Vec::new(),
+            writes => writes?,
+        };
+        let originals = writes.iter().flat_map(|write| write.record.replaced_files.keys()).map(|key| (key, None));
+        let versions =
+            files.iter().map(|file| (&file.key, Some(&file.etag))).chain(originals).unique_by(|(key, _)| *key);
+        if let Some(cause) = find_hidden_file(&record.url, versions.collect()) {
+            return Ok(Some(cause));
         } else if origin.listing_format > 1 {
             return Ok(None);
         }

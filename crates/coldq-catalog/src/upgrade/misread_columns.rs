@@ -3,7 +3,7 @@
 //! That format recorded only the keys and ETags of a copy's originals. But version records are never deleted, and they
 //! have the layouts of all files and the columns with which each copy was made. So no rule needs an original.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{Array, make_comparator};
@@ -28,6 +28,7 @@ use crate::{Catalog, CatalogError, ColumnStatistics, FileLayout, ManifestRecord,
 pub(super) const UUID_CAUSE: &str = "it wrote UUIDs or enums without their type";
 const NESTED_CAUSE: &str = "it copied a nested INT96, UUID or enum, or fields whose names differ only in case";
 const TYPE_CAUSE: &str = "it copied the column under another declared type";
+const NAME_CAUSE: &str = "it copied columns whose names differ only in the case of letters outside ASCII";
 const DIRECTORY_CAUSE: &str = "its copy may lack the values of the originals' directories";
 
 /// What the versions of formats 1 and 2 recorded of one table.
@@ -54,7 +55,14 @@ pub(super) fn may_have_misread_columns(record: &TableRecord, origin: &Origin) ->
         record.describe_manifests(&record.columns.iter().positions(|column| column.is_partition).collect_vec())?;
     Ok(origin.listing_format == 2
         || record.columns.iter().any(is_suspect)
+        || iterate_renamed_columns(record).next().is_some()
         || partitions.columns.iter().any(may_have_nulls))
+}
+
+/// Format 2 wrote the second of the columns `Δ` and `δ` as `δ_1`, so a copy has only NULLs in it.
+fn iterate_renamed_columns(record: &TableRecord) -> impl Iterator<Item = &str> {
+    let mut names = HashSet::new();
+    record.columns.iter().map(|column| column.name.as_str()).filter(move |name| !names.insert(name.to_lowercase()))
 }
 
 fn may_have_nulls(statistics: &ColumnStatistics) -> bool {
@@ -74,11 +82,16 @@ fn has_fields_differing_in_case(data_type: &DataType) -> bool {
 }
 
 impl Catalog {
-    /// Ignores the versions after `last_number`, in which the table may have been changed or removed.
-    pub(super) async fn read_format_2_history(&self, table_name: &str, last_number: u64) -> Result<Format2History> {
+    /// Returns the history that led to `record`. Ignores the versions after `last_number`, in which the table may have
+    /// been changed, and those after a removal that `table restore` has undone.
+    pub(super) async fn read_format_2_history(
+        &self,
+        (table_name, record): (&str, &TableRecord),
+        last_number: u64,
+    ) -> Result<Format2History> {
         let (mut history, mut layouts) = (Format2History::default(), BTreeSet::new());
         let mut previous: Option<Arc<TableRecord>> = None;
-        let mut follows_step = false;
+        let (mut follows_step, mut has_reached_record) = (false, false);
         let versions = futures::stream::iter(1..=last_number).map(|number| self.load_numbered_version(number));
         let mut versions = versions.buffered(CONCURRENT_VERSION_COUNT);
         while let Some(version) = versions.next().await {
@@ -88,6 +101,7 @@ impl Catalog {
                 Err(error) => return Err(error),
             };
             match (&previous, &table) {
+                (_, None) if has_reached_record => break,
                 (_, None) => (history, layouts) = Default::default(),
                 (Some(previous), Some(table)) if may_be_optimization(previous, table) => {
                     history.add_copy(&decode_layouts(&previous.layouts)?, table);
@@ -99,10 +113,16 @@ impl Catalog {
                 _ => follows_step &= previous == table,
             }
             layouts.extend(table.iter().flat_map(|table| table.layouts.clone()));
+            has_reached_record |= table.as_ref().is_some_and(|table| have_same_files(table, record));
             previous = table;
         }
         Ok(Format2History { layouts: decode_layouts(&Vec::from_iter(layouts))?, ..history })
     }
+}
+
+fn have_same_files(left: &TableRecord, right: &TableRecord) -> bool {
+    let [left, right] = [left, right].map(|table| table.manifests.iter().map(|manifest| &manifest.storage));
+    left.eq(right)
 }
 
 fn may_be_optimization(previous: &TableRecord, table: &TableRecord) -> bool {
@@ -152,6 +172,7 @@ impl Format2History {
         }
         if write.has_format_2_copy() {
             causes.extend(table.columns.iter().filter_map(|column| Some((&*column.name, self.find_cause(column)?))));
+            causes.extend(iterate_renamed_columns(table).map(|name| (name, NAME_CAUSE)));
             for partition in infer_partitions(write.record.replaced_files.keys().map(String::as_str)) {
                 let is_confirmed = self.has_directory_values(table, write, partition.name)?;
                 causes.extend((!is_confirmed).then_some((partition.name, DIRECTORY_CAUSE)));

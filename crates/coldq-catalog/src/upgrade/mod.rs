@@ -12,6 +12,7 @@ mod first_refresh;
 mod manifests;
 mod misindexed_tables;
 mod misread_columns;
+mod mistyped_columns;
 mod records;
 mod writes;
 
@@ -22,6 +23,7 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::first_refresh::UNKNOWN_SIZE;
 pub(crate) use self::manifests::LegacyManifest;
 use crate::{Catalog, CatalogError, DatasetVersion, ResolveSnapshot, Result, TableColumn, TableRecord};
 
@@ -102,12 +104,19 @@ impl TableRecord {
         if let Some(cause) = outdated_columns.get(ALL_ROWS) {
             return Err(CatalogError::OutdatedValues { table, subject: "the files".into(), cause: cause.clone() });
         }
+        if let Some(cause) = unverified_columns.get(ALL_ROWS) {
+            return Err(CatalogError::UnverifiedValues { table, subject: "the files".into(), cause: cause.clone() });
+        }
         for column in columns {
             let name = column.name.to_ascii_lowercase();
             let has_uuid_text = column.data_type == DataType::BinaryView && uuid_text_columns.contains(&name);
             let uuid_cause = has_uuid_text.then(|| misread_columns::UUID_CAUSE.to_owned());
             if let Some(cause) = unverified_columns.get(&name).cloned().or(uuid_cause) {
-                return Err(CatalogError::UnverifiedValues { table, column: column.name.clone(), cause });
+                return Err(CatalogError::UnverifiedValues {
+                    table,
+                    subject: format!("column `{}`", column.name),
+                    cause,
+                });
             } else if let Some(cause) = outdated_columns.get(&name).cloned() {
                 return Err(CatalogError::OutdatedValues {
                     table,
@@ -134,7 +143,7 @@ impl Catalog {
             upgrade.outdated_columns = self.find_misindexed_columns(record, origin).await?;
             upgrade.outdated_columns.extend(self.check_log(record, resolve_snapshot).await?);
             if misread_columns::may_have_misread_columns(record, origin)?
-                && let history = self.read_format_2_history(&origin.table_name, version_number).await?
+                && let history = self.read_format_2_history((&origin.table_name, record), version_number).await?
                 && history.has_evidence()
             {
                 let writes = self.read_legacy_writes(record).await?;
