@@ -1,0 +1,166 @@
+"""Open bugs of the stand-in store on full disks. Only the last statement of a test raises `AssertionError`."""
+
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from itertools import count
+from pathlib import Path
+
+import pytest
+from botocore.exceptions import ClientError
+
+from harness.cloud import create_boto3_client, start_cloud
+from harness.launcher import get_process_state, list_nodes
+from harness.nodes import create_store_client, kill_node, list_block_paths, start_node, wait_for_store
+from harness.process import wait_until
+from harness.proxied_cloud import start_proxied_cloud
+from harness.proxy import create_s3_error, forward_request
+from tests.support.polling import poll_condition
+
+MIB = 1 << 20
+FULL_DISK_OPTION = "--min-free-mib=1000000000"
+RESERVE_MIB = 256
+# The index stores a body of this size itself.
+INLINE_BODY = os.urandom(60_000)
+
+
+def mark_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def restart_nodes(stack, nodes, *arguments):
+    for node in nodes:
+        kill_node(node)
+        stack.enter_context(start_node(node, arguments))
+
+
+def try_put_object(cloud, key, body=b"x"):
+    """Returns false if the store refuses the PUT."""
+    client = create_boto3_client("s3", cloud.loader_variables, retries={"total_max_attempts": 1})
+    try:
+        client.put_object(Bucket=cloud.bucket, Key=key, Body=body)
+    except ClientError:
+        return False
+    return True
+
+
+def put_inline_objects(cloud, key_prefix, object_count):
+    """Returns the keys. They share a directory, and so an index group."""
+    client, keys = cloud.create_client(), [f"data/{key_prefix}{index}" for index in range(object_count)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda key: client.put_object(Bucket=cloud.bucket, Key=key, Body=INLINE_BODY), keys))
+    return keys
+
+
+@contextmanager
+def mount_memory_disk(path):
+    path.mkdir(parents=True)
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", path], check=False).returncode:
+        pytest.skip(f"this user may not mount a tmpfs at {path}")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def set_free_space(path, free_mib):
+    size_mib = shutil.disk_usage(path).used // MIB + free_mib
+    subprocess.run(["mount", "-o", f"remount,size={size_mib}m", path], check=True)
+
+
+@mark_issue("scratch is deleted only after an outcome, whose PUT the full store refuses")
+def test_gc_deletes_the_scratch_of_an_overdue_query_on_a_full_disk(tmp_path):
+    def refuse_outcomes(request):
+        # The disk is full for the outcome even if the deadline precedes the restart of the index.
+        is_outcome = request.method == "PUT" and "/outcomes/" in request.path
+        return create_s3_error(507, "InsufficientStorage") if is_outcome else forward_request(request)
+
+    sql = "SELECT sum(levenshtein(repeat(range::VARCHAR, 200), repeat((7 * range)::VARCHAR, 200))) FROM range(10000000)"
+    with start_proxied_cloud(tmp_path) as proxied, ExitStack() as stack:
+        cloud, proxied.worker_proxy.handler = proxied.cloud, refuse_outcomes
+        cloud.run_command("query", sql, "--workers", 1, "--timeout", "10s", "--detach")
+        wait_until(cloud.list_scratch_keys, "the query has scratch")
+        restart_nodes(stack, list_nodes(tmp_path, "index"), FULL_DISK_OPTION)
+        wait_for_store(cloud)
+        wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "the workers have exited at the deadline")
+
+        process = cloud.run_command("gc", check=False)
+
+        assert cloud.list_scratch_keys() == [], process.stderr
+
+
+@mark_issue("only the leader checks its reserve, so the followers fill their disks and exit")
+def test_index_refuses_data_while_two_of_three_nodes_are_below_the_reserve(tmp_path):
+    with start_cloud(tmp_path, node_count=3) as cloud, ExitStack() as stack:
+        restart_nodes(stack, list_nodes(tmp_path, "index")[1:], FULL_DISK_OPTION)
+        wait_for_store(cloud)
+        # The node with free space is the preferred leader of one group, which has a third of the directories.
+        keys = (f"directory{index}/key" for index in count())
+
+        assert not poll_condition(lambda: try_put_object(cloud, next(keys), INLINE_BODY), 60)
+
+
+@mark_issue("recoding continues after a full disk, and keeps the incomplete successor of every block")
+def test_recoding_that_cannot_finish_leaves_few_files(tmp_path):
+    object_count, files_per_successor = 6, 11
+    with start_cloud(tmp_path, node_count=12) as cloud, ExitStack() as stack:
+        nodes = list_nodes(tmp_path, "store")
+        for node in nodes[4:]:
+            kill_node(node)
+        wait_until(lambda: len(cloud.get_status()["store"]["impaired_store_nodes"]) >= 8, "the dead nodes are named")
+        client = create_store_client(cloud, nodes[0])
+        for index in range(object_count):
+            client.put_object(Bucket=cloud.bucket, Key=f"data/{index}", Body=bytes(4 * MIB))
+        narrow_names = {path.name for node in nodes for path in list_block_paths(node)}
+
+        # Ten nodes have free space for the eleven files of a successor.
+        for index, node in enumerate(nodes[4:]):
+            stack.enter_context(start_node(node, ["--repair-delay-seconds=1", *[FULL_DISK_OPTION] * (index < 2)]))
+
+        def count_new_files():
+            return sum(path.name not in narrow_names for node in nodes for path in list_block_paths(node))
+
+        assert not poll_condition(lambda: count_new_files() > 2 * files_per_successor, 120)
+
+
+@pytest.mark.slow
+@mark_issue("nothing compacts the index's database file")
+def test_store_accepts_data_after_the_small_objects_that_filled_it_are_deleted(tmp_path):
+    directory = tmp_path / "cloud"
+    with mount_memory_disk(directory), start_cloud(directory, node_count=1) as cloud:
+        keys = put_inline_objects(cloud, "", 2000)
+        # The bodies take 114 MiB. Once they are deleted, the free space should exceed the reserve by half of that.
+        set_free_space(directory, RESERVE_MIB - 57)
+        wait_until(lambda: not try_put_object(cloud, "data/probe"), "the store refuses data")
+
+        for start in range(0, len(keys), 1000):
+            objects = [{"Key": key} for key in keys[start : start + 1000]]
+            cloud.create_client().delete_objects(Bucket=cloud.bucket, Delete={"Objects": objects})
+
+        assert poll_condition(lambda: try_put_object(cloud, "data/probe"), 20)
+
+
+@pytest.mark.slow
+@mark_issue("the old rows, the snapshot's file and the new rows need disk space at the same time")
+def test_index_node_catches_up_on_a_disk_with_space_for_the_missed_writes(tmp_path):
+    disk_path = tmp_path / "index-2"
+    with mount_memory_disk(disk_path), start_cloud(tmp_path, node_count=3) as cloud:
+        node = list_nodes(tmp_path, "index")[2]
+        put_inline_objects(cloud, "stored", 1000)
+        kill_node(node)
+        # These 57 MiB exceed the log that the leader keeps, so it sends a snapshot.
+        put_inline_objects(cloud, "missed", 1000)
+        set_free_space(disk_path, 200)
+
+        with start_node(node, ["--min-free-mib=16"]):
+
+            def has_exited_or_caught_up():
+                return not get_process_state(node["pid"]) or not cloud.get_status()["store"]["unready_index_nodes"]
+
+            wait_until(has_exited_or_caught_up, "the node has exited or caught up")
+
+            has_exited = poll_condition(lambda: not get_process_state(node["pid"]), 30)
+
+            assert not has_exited, Path(node["log_file"]).read_text().splitlines()[-1]
