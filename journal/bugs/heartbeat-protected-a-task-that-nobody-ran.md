@@ -19,3 +19,4 @@ A superseded worker exits even if it has children, which the other invocation su
 **Cost.** Only in a phase that has changed to waves: one GET of the decision before a resident worker exits, and a GET and a LIST a second while a worker that stays has a requeued task.
 
 **Test.** `random_schedules_with_refusals_in_every_phase_keep_every_promise` in the simulation. Before the fix, 24 of its first 600 schedules deadlocked.
+`superseded_worker_with_children_does_not_protect_its_later_tasks` deadlocks in one of its eight seeds if such a worker waits for its children. The last row of the table has no test of its own.

@@ -8,3 +8,4 @@
 The client then sends no PUT, which the test took for a failure. The system was not at fault.
 
 **Fix.** A second proxy withholds the workers' responses, so the client can learn the outcome only from its own commit. The assertions are unchanged.
+With a stall of 0.6 s in the workers' reads, which had failed six runs of six, six of six pass.
