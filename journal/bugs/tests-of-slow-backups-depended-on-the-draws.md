@@ -14,8 +14,9 @@ So about half of all sets of 12 seeds fail. An [earlier guess](../stage-tails.md
 `slow_backup_of_an_exchange_task_is_backed_up` allows 2 s more for each slow backup, but it counted only replacements, and a consumer's backups had since become helpers.
 `exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers` allowed nothing for a number of slow backups that had no bound. Both passed because their seeds had no two in a row.
 
-**Fix.** Only the tests changed. The first keeps its workload, seeds and formula, and counts slow helpers. Those seven seeds meet it.
-The second keeps its 5 s, and makes a fixed number of backups slow, with steals switched off so that backups decide. `exchange_task_on_a_slow_link_is_backed_up` is unchanged.
+**An attempt that was undone.** The first test was changed to count slow helpers, and the second to make a fixed number of backups slow. An independent model checker found both looser:
+no test kept the flat 5 s on the random workload, and the seven seeds are slow backups of the system, not errors of the tests. Both are back as they were.
+The version with a fixed number of slow backups, and with steals switched off so that backups decide, stays as a further test:
 
 | Slow backups | Replacements | Seeds | Tail in seconds |
 |---|---|---|---|
@@ -26,5 +27,5 @@ The second keeps its 5 s, and makes a fixed number of backups slow, with steals 
 | 2 | Off | 20 | 4.3 to 4.8 |
 | 3 | Off | 24 | 12.4 to 14.3 |
 
-**Left.** Slow helpers in a row still delay a task: the third is called after 3.5 times the predicted duration, and there is no fourth. The last row is an expected failure.
+**Open.** The system is unchanged, so a change of the random draws can still fail the two tests. Slow helpers in a row still delay a task: the third is called after 3.5 times the predicted duration, and there is no fourth. The last row is an expected failure.
 A helper on a slow link could call its own copy, which was not tried.

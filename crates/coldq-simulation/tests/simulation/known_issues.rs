@@ -12,7 +12,7 @@ use coldq_simulation::{Shape, World, measure_query, run_simulation};
 use tokio::time::sleep;
 
 use crate::launches::run_with_cost_limit;
-use crate::overload::measure_max_tail_ms;
+use crate::overload::{measure_consumers, measure_max_tail_ms};
 use crate::watchdog_calls::{count_watchdogs, submit_detached_query};
 use crate::{build_workload, run_with_seeds};
 
@@ -256,6 +256,16 @@ fn client_that_is_killed_after_its_claim_is_followed_by_a_watchdog() {
     };
     assert_eq!(measure_watchdog_count(false), 1, "control");
     assert_eq!(measure_watchdog_count(true), 1, "the query had no watchdog");
+}
+
+#[test]
+fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
+    let measure_max_tail_ms = |are_replacements_fast| {
+        let consumers = (0..12).flat_map(|seed| measure_consumers(0.15, are_replacements_fast, seed));
+        consumers.map(|consumer| consumer.tail_ms).max().unwrap()
+    };
+    assert!(measure_max_tail_ms(true) < 5000, "control");
+    assert!(measure_max_tail_ms(false) < 5000, "a slow consumer was not backed up in time");
 }
 
 /// Known issue: a piece gets at most three helpers, each only after the predicted duration of the previous one.

@@ -177,14 +177,15 @@ fn downloading_worker_exits_within_2_seconds_of_a_cancellation() {
 }
 
 #[derive(Debug)]
-struct ConsumerDelay {
+pub struct ConsumerDelay {
     /// From the end of the median consumer.
-    tail_ms: u32,
-    /// The number of slow invocations of its worker and of its helpers.
+    pub tail_ms: u32,
+    /// The number of slow invocations of its worker.
     slow_count: u32,
+    slow_helper_count: u32,
 }
 
-fn measure_consumers(slow_probability: f64, are_replacements_fast: bool, seed: u64) -> Vec<ConsumerDelay> {
+pub fn measure_consumers(slow_probability: f64, are_replacements_fast: bool, seed: u64) -> Vec<ConsumerDelay> {
     measure_consumers_with_faults(slow_probability, seed, Policy::default(), |faults| {
         faults.are_replacements_fast = are_replacements_fast
     })
@@ -200,7 +201,10 @@ pub fn measure_max_tail_ms(slow_backup_count: u32, replaces_stragglers: bool) ->
         })
     });
     let consumers = || runs.iter().flatten();
-    assert!(consumers().any(|consumer| consumer.slow_count == 1 + slow_backup_count), "no fault occurred: {runs:?}");
+    assert!(
+        consumers().any(|consumer| consumer.slow_count + consumer.slow_helper_count == 1 + slow_backup_count),
+        "no fault occurred: {runs:?}"
+    );
     consumers().map(|consumer| consumer.tail_ms).max().unwrap()
 }
 
@@ -233,7 +237,13 @@ fn measure_consumers_with_faults(
                 && worker.is_slow
                 && worker.helped_stage_index != Some(0)
         });
-        ConsumerDelay { tail_ms: attempt.finish_ms.saturating_sub(median_ms), slow_count: slow_workers.count() as u32 }
+        let count_workers =
+            |is_helper| slow_workers.clone().filter(|worker| worker.is_helper == is_helper).count() as u32;
+        ConsumerDelay {
+            tail_ms: attempt.finish_ms.saturating_sub(median_ms),
+            slow_count: count_workers(false),
+            slow_helper_count: count_workers(true),
+        }
     }))
 }
 
@@ -253,7 +263,7 @@ fn exchange_task_on_a_slow_link_is_backed_up() {
 #[test]
 fn slow_backup_of_an_exchange_task_is_backed_up() {
     let runs = Vec::from_iter((0..12).map(|seed| measure_consumers(0.15, false, seed)));
-    let is_delayed = |consumer: &ConsumerDelay| consumer.slow_count > 0 && consumer.tail_ms > 1000;
+    let is_delayed = |consumer: &ConsumerDelay| consumer.slow_count == 1 && consumer.tail_ms > 1000;
     assert!(runs.iter().filter(|run| run.iter().any(is_delayed)).count() >= 3, "too few slow consumers: {runs:?}");
     // A backup that is slow too gets more time before its own backup.
     let compute_max_tail_ms =
@@ -265,7 +275,7 @@ fn slow_backup_of_an_exchange_task_is_backed_up() {
 }
 
 #[test]
-fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
+fn exchange_task_with_up_to_two_slow_backups_ends_within_5_seconds_of_its_peers() {
     for (slow_backup_count, replaces_stragglers) in [(0, true), (1, true), (2, true), (1, false)] {
         let tail_ms = measure_max_tail_ms(slow_backup_count, replaces_stragglers);
         assert!(
