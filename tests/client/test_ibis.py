@@ -192,6 +192,72 @@ def test_columns_of_a_replaced_table_keep_their_names(backend):
         assert rows and all(row == expected for row in rows), ibis.to_sql(table)
 
 
+def test_columns_of_a_replaced_table_keep_their_names_beside_rowid(backend):
+    backend.raw_sql("CREATE TABLE book AS SELECT 10 AS bid, 11 AS ask")
+    book = backend.table("book")
+    backend.raw_sql("CREATE OR REPLACE TABLE book AS SELECT ask, bid FROM book")
+    first = book.filter(book.rowid() == 0)
+    readers = [book, book.limit(1), book.distinct(), book.view(), book.sample(1.0, seed=1), book.drop_null()]
+    readers += [
+        book.order_by("bid"),
+        book.alias("b").sql("FROM b"),
+        book.limit(book.count()),
+        book.semi_join(first, "bid"),
+    ]
+    for reader in readers:
+        for union in (first.union(reader), reader.union(first)):
+            assert union.to_pyarrow().to_pylist() == [{"bid": 10, "ask": 11}] * 2, ibis.to_sql(union)
+
+
+def test_value_of_a_replaced_table_is_not_cut_to_the_former_type(backend):
+    backend.raw_sql("CREATE TABLE events AS SELECT DATE '2026-01-05' AS day, TIME '09:30' AS at, 7 AS code, true AS n")
+    events, time = backend.table("events"), datetime.datetime(2026, 1, 5, 9, 30)
+    dates = events.select(
+        later=_.day + ibis.interval(days=1),
+        earlier=_.day - ibis.interval(months=1),
+        month=_.day.truncate("M"),
+        parsed=_.day.strftime("%d.%m.%Y").as_date("%d.%m.%Y"),
+        date=_.day.cast("timestamp").date(),
+    )
+    assert set(dates.to_pyarrow().schema.types) == {pa.date32()}
+    backend.raw_sql(
+        "CREATE OR REPLACE TABLE events AS SELECT $1 AS day, $1 AS at, '007' AS code, 5 AS n", params=[time]
+    )
+    for expression in (events, events.day + ibis.interval(days=1)):
+        with pytest.raises(ValueError, match="has a time of day"):
+            expression.execute()
+    assert events.drop("day").to_pyarrow().to_pylist() == [{"at": time, "code": "007", "n": 5}]
+
+
+def test_sql_needs_no_aliases(backend):
+    source = "FROM (VALUES ('AAPL', 100)) AS t(symbol, size) -- comment"
+    query = backend.sql(f"SELECT substr(symbol, 1, 1), size::VARCHAR, symbol ~ '^A' {source}")
+    backend.create_table("copied", query)
+    backend.insert("copied", query)
+    for table in [query, query.limit(1), query.alias("q").sql("FROM q"), backend.table("copied").distinct()]:
+        assert table.execute().values.tolist() == [["A", "100", True]]
+    assert backend.table("copied").count().execute() == 2
+
+
+def test_schema_of_sql_matches_by_name_or_else_by_position(backend):
+    text = "SELECT 1 AS bid, '2026-01-05' AS day;"
+    for schema in [{"day": "date", "bid": "int64"}, {"n": "int64", "date": "date"}]:
+        expected = {name: 1 if dtype == "int64" else datetime.date(2026, 1, 5) for name, dtype in schema.items()}
+        assert backend.sql(text, schema=schema).to_pyarrow().to_pylist() == [expected]
+    for schema in [{"day": "int64", "other": "date"}, {"n": "int64"}]:
+        with pytest.raises(ibis.common.exceptions.IbisInputError):
+            backend.sql(text, schema=schema)
+
+
+@pytest.mark.parametrize("fraction", ["5", "123456000"])
+def test_timestamp_with_whole_microseconds_is_compared_with_nanoseconds(backend, fraction):
+    text = f"2026-01-05 14:30:00.{fraction}Z"
+    times = [pandas.Timestamp(text) + pandas.Timedelta(offset, "ns") for offset in (-1, 0, 1)]
+    table = backend.create_table(f"times_{fraction}", pa.table({"ts": pa.array(times, pa.timestamp("ns", "UTC"))}))
+    for bound in (pandas.Timestamp(text), times[1], times[1].to_datetime64(), ibis.timestamp(text)):
+        assert table.filter(_.ts > bound).count().execute() == 1
+
+
 def test_insert_does_not_swap_columns_whose_names_match(backend):
     table = backend.create_table("spreads", schema={"bid": "int64", "ask": "int64", "size": "int64"})
     backend.insert("spreads", {"Ask": [11], "Bid": [10], "size": [5]})

@@ -126,6 +126,24 @@ for end in ["ROLLBACK", "INSERT INTO t VALUES ('n/a'); COMMIT", "INSERT INTO t V
     assert re.findall("rows: (.*)", stdout) == ["[(1,)]", "[(1,)]", "[(2,)]"], stdout + stderr
 
 
+def test_jupysql_reports_no_error_for_a_write_on_a_connection_object(start_process, package_path, tmp_path):
+    script = """
+import coldq
+from IPython.core.interactiveshell import InteractiveShell
+shell = InteractiveShell.instance()
+shell.user_ns["connection"] = coldq.connect()
+shell.run_line_magic("load_ext", "sql")
+for line in ["connection", "CREATE TABLE t (n INTEGER)", "INSERT INTO t VALUES (1)", "FROM t"]:
+    result = shell.run_line_magic("sql", line)
+    print(result)
+print(result.dict())
+"""
+    variables = {"PYTHONPATH": str(package_path), "HOME": str(tmp_path), "PLOOMBER_STATS_ENABLED": "false"}
+    variables["COLDQ_URL"] = f"s3://coldq/jupysql/{tmp_path.name}"
+    stdout, stderr = start_process(sys.executable, "-c", script, variables=variables).communicate(timeout=120)
+    assert "{'n': (1,)}" in stdout.splitlines(), stderr
+
+
 def test_superset_rewrites_a_statement_without_changing_its_rows(connection, monkeypatch):
     # Superset's dependencies conflict with the tests', so these are stubs of version 6.1.
     dialects = {}
@@ -138,7 +156,13 @@ def test_superset_rewrites_a_statement_without_changing_its_rows(connection, mon
     }
     for name, module in modules.items():
         monkeypatch.setitem(sys.modules, name, module)
+    # Superset has sqlglot 28, which reads `~` as a match of the whole text.
+    full_match_parser = sqlglot.parser.binary_range_parser(sqlglot.exp.RegexpFullMatch)
+    monkeypatch.setitem(
+        sqlglot.Dialect["duckdb"].parser_class.RANGE_PARSERS, sqlglot.TokenType.TILDE, full_match_parser
+    )
     (entry_point,) = metadata.entry_points(group="superset.db_engine_specs", name="coldq")
     dialect = dialects[entry_point.load().engine]
-    sql = "SELECT id / 1_000, id // 2 FROM samples ORDER BY size NULLS FIRST"
+    sql = """SELECT id / 1_000, id // 2, 'AB' ~ '^A', 'AB' !~ '^A', regexp_full_match('AB', 'A'),
+        'AB' !~ '^A' IS NULL, id NOT IN (1) IS NULL, list_sort([1, 2], 'DESC') FROM samples ORDER BY size NULLS FIRST"""
     assert connection.sql(sqlglot.transpile(sql, read=dialect)[0]).to_rows() == connection.sql(sql).to_rows()

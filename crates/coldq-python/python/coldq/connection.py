@@ -67,7 +67,10 @@ class Connection:
 
     def rollback(self) -> None:
         """Rolls back the transaction that `BEGIN` has opened. Without one it has no effect."""
-        if self._native.has_transaction():
+        # pandas calls this after an error of its statement. The later statements would then each commit.
+        if sys._getframe(1).f_globals.get("__name__") == "pandas.io.sql":
+            self._native.fail_transaction()
+        elif self._native.has_transaction():
             self.sql("ROLLBACK", progress=False)
 
     def _check_is_open(self) -> None:

@@ -93,7 +93,8 @@ class Cursor:
     def _get_rows(self) -> Iterator[Row]:
         self._check_is_open()
         if self._rows is None:
-            raise ProgrammingError("the cursor's last statement was not a query")
+            # JupySQL fetches after every statement, and ignores only an error with the first four words.
+            raise ProgrammingError("no results to fetch: the cursor's last statement was not a query")
         if self._has_unfinished_fetch:
             raise create_interruption_error()
         return self._rows

@@ -1,6 +1,6 @@
 """The Ibis backend of URLs such as `coldq://` and `coldq://BUCKET/PREFIX?timeout=120`."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from importlib import metadata
 from typing import Any
@@ -20,7 +20,7 @@ from sqlglot import expressions
 
 import coldq
 from coldq.conversion import convert_intervals, convert_to_pandas, convert_to_polars
-from coldq.ibis_results import convert_result
+from coldq.ibis_results import convert_result, is_lossy_conversion
 from coldq.ibis_timestamps import check_timestamp_literals, install_normalization
 from coldq.inputs import fold_name
 from coldq.iteration import require_complete_iteration
@@ -63,14 +63,27 @@ class Compiler(DuckDBCompiler):
                 # Only a table can be sampled with a seed.
                 return NamedColumns(node.copy(parent=node.parent.parent))
             is_source = isinstance(node, ops.DatabaseTable | ops.UnboundTable | ops.SQLQueryResult | ops.SQLStringView)
-            return NamedColumns(node) if is_source and node not in row_id_tables else node
+            if is_source:
+                return node if node in row_id_tables else NamedColumns(node)
+            if not isinstance(node, ops.Relation) or isinstance(node, ops.Project | ops.Filter | ops.Sort):
+                return node
+            arguments = zip(node.argnames, node.args, strict=True)
+            tables = {name: NamedColumns(table) for name, table in arguments if table in row_id_tables}
+            if not tables:
+                return node
+            has_field_references = any(isinstance(child, ops.Value) for child in node.__children__)
+            return NamedColumns(node) if has_field_references or isinstance(node, ops.Sample) else node.copy(**tables)
 
-        # A subquery has no `rowid`. `visit_Select` names the columns of such a table.
+        # A subquery has no `rowid`, so each reader of such a table names the columns. `visit_Select` does so in place.
         row_id_tables = {node.table for node in op.find(ops.RowID)}
         return super().translate(op.replace(name_columns), params=params)
 
     def visit_NamedColumns(self, op: NamedColumns, *, parent: Any) -> Any:
         return expressions.select(*(expressions.column(name, quoted=True) for name in op.schema.names)).from_(parent)
+
+    def visit_SQLQueryResult(self, op: Any, *, query: str, **arguments: Any) -> Any:
+        """The text is not parsed, because sqlglot would respell the expressions that name its columns."""
+        return expressions.Subquery(this=expressions.Var(this=f"{query}\n"))
 
     def visit_Select(self, op: Any, *, parent: Any, selections: Any, **clauses: Any) -> Any:
         query = super().visit_Select(op, parent=parent, selections=selections, **clauses)
@@ -90,6 +103,19 @@ class Compiler(DuckDBCompiler):
         if dtype.timezone is None or timestamp.tzinfo is None:
             timestamp = timestamp.tz_localize(dtype.timezone)
         return self.cast(timestamp.isoformat(), dtype.copy(scale=9 if timestamp.nanosecond else None))
+
+
+def match_columns(names: Sequence[str], target_names: Sequence[str], target_description: str) -> Sequence[str]:
+    """Returns the target's column for each of `names`: by name if all match, and otherwise by position."""
+    indexes = {fold_name(name): index for index, name in enumerate(target_names)}
+    if all(fold_name(name) in indexes for name in names):
+        return [target_names[indexes[fold_name(name)]] for name in names]
+    if any(indexes.get(fold_name(name), index) != index for index, name in enumerate(names)):
+        raise IbisInputError(
+            f"the columns {names} match those of {target_description}, {target_names}, neither by name nor by "
+            "position; rename or reorder them"
+        )
+    return target_names
 
 
 def convert_to_expression_shape(table: pa.Table, expression: ibis.Expr, decimals_as_floats: bool) -> Any:
@@ -153,6 +179,23 @@ class Backend(SQLBackend):
         schema = self.con.sql(f"FROM ({query}\n) LIMIT 0").schema
         nullable_schema = pa.schema([field.with_nullable(True) for field in schema])
         return ibis.Schema.from_pyarrow(convert_intervals(pa.Table.from_batches([], nullable_schema)).schema)
+
+    def sql(self, query: str, /, *, schema: Any = None, dialect: str | None = None) -> Any:
+        """`schema` matches the query's columns by name, or else by position."""
+        with self.con._guard_call():
+            table = super().sql(query.rstrip("; \t\r\n"), dialect=dialect)
+            if schema is None:
+                return table
+            declared_schema = ibis.schema(schema)
+            names = match_columns(declared_schema.names, table.columns, "the query")
+            if len(names) != len(declared_schema):
+                raise IbisInputError(f"`schema` has the columns {declared_schema.names}, but the query has {names}")
+            columns = []
+            for (declared_name, dtype), name in zip(declared_schema.items(), names, strict=True):
+                # `convert_result` applies the other types, without rounding.
+                needs_cast = is_lossy_conversion(table[name].type().to_pyarrow(), dtype.to_pyarrow())
+                columns.append((table[name].cast(dtype) if needs_cast else table[name]).name(declared_name))
+            return super().sql(self.compile(table.select(columns)), schema=declared_schema)
 
     def _register_in_memory_table(self, op: ops.InMemoryTable) -> None:
         self.con.register_table(op.name, op.data.to_pyarrow(op.schema))
@@ -272,15 +315,13 @@ class Backend(SQLBackend):
     ) -> Any:
         """Ibis inserts by position once one name differs, even by its case, and so may swap the other columns."""
         names = self.get_schema(target, catalog=catalog, database=db).names
-        indexes = {fold_name(name): index for index, name in enumerate(names)}
-        if all(fold_name(name) in indexes for name in source.columns):
-            return source.columns
-        if any(indexes.get(fold_name(name), index) != index for index, name in enumerate(source.columns)):
-            raise IbisInputError(
-                f"the columns {source.columns} match those of table {target!r}, {names}, neither by name nor by "
-                "position; rename or reorder them"
-            )
-        return names
+        return match_columns(source.columns, names, f"table {target!r}")
+
+    def _build_insert_from_table(self, *, target: str, source: ibis.Table, db: Any = None, catalog: Any = None) -> str:
+        """The default parses the compiled query again, and so respells the text of `sql`."""
+        names = self._get_columns_to_insert(target=target, source=source, db=db, catalog=catalog)
+        columns = ", ".join(expressions.to_identifier(name, quoted=True).sql(self.dialect) for name in names)
+        return f"INSERT INTO {self._quote_name(target, (catalog, db))} ({columns}) {self.compile(source)}"
 
     def drop_table(self, name: str, /, *, database: Any = None, force: bool = False) -> None:
         self.con.sql(f"DROP TABLE {'IF EXISTS ' * force}{self._quote_name(name, database)}")

@@ -13,14 +13,16 @@ from ibis.common.exceptions import UnsupportedOperationError
 
 
 def normalize_datetime(value: Any) -> datetime:
-    """Is Ibis's function, except that a value with nanoseconds becomes a `pandas.Timestamp`."""
-    if isinstance(value, pandas.Timestamp | numpy.datetime64) and pandas.Timestamp(value).nanosecond > 0:
-        return pandas.Timestamp(value)  # type: ignore[no-any-return]
+    """Is Ibis's function, except that a fraction whose nanoseconds are known, even as 0, gives a `pandas.Timestamp`."""
+    if isinstance(value, pandas.Timestamp | numpy.datetime64):
+        timestamp = pandas.Timestamp(value)
+        if timestamp.microsecond > 0 or timestamp.nanosecond > 0:
+            return timestamp  # type: ignore[no-any-return]
     normalized: datetime = temporal.normalize_datetime(value)
     match = re.search(r"\d[.,]\d{6}(\d{1,3})", value) if isinstance(value, str) else None
     if match and (nanoseconds := int(match[1].ljust(3, "0"))):
         return pandas.Timestamp(normalized).as_unit("ns").replace(nanosecond=nanoseconds)  # type: ignore[no-any-return]
-    return normalized
+    return pandas.Timestamp(normalized) if isinstance(value, str) and normalized.microsecond > 0 else normalized
 
 
 def install_normalization() -> None:

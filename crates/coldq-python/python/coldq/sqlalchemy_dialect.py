@@ -19,8 +19,15 @@ from sqlalchemy.sql import compiler
 import coldq
 from coldq.inputs import convert_values
 from coldq.options import create_catalog_url, parse_url_options
-from coldq.sqlalchemy_errors import guard_compilation, register_listeners, roll_back_transaction
-from coldq.sqlalchemy_frames import check_written_frame
+from coldq.sqlalchemy_division import compile_floor_division
+from coldq.sqlalchemy_errors import (
+    commit_transaction,
+    guard_compilation,
+    record_transaction_start,
+    register_listeners,
+    roll_back_transaction,
+)
+from coldq.sqlalchemy_frames import check_written_frame, install_to_sql_guard
 
 if TYPE_CHECKING:
     from sqlalchemy.engine.interfaces import (
@@ -148,19 +155,8 @@ class StatementCompiler(compiler.SQLCompiler):
         operand_types = binary.left.type, binary.right.type
         if any(isinstance(operand_type, types.Float) for operand_type in operand_types):
             return super().visit_floordiv_binary(binary, operator, **options)  # type: ignore[no-untyped-call,no-any-return]
-        if all(isinstance(operand_type, types.Integer) for operand_type in operand_types):
-            # `//` is exact for integers. An operand that is declared as one may be a float.
-            quotient = "(A // B - A // B % 1)"
-            has_remainder = f"{quotient} * B <> A"
-        else:
-            # `%` and `*` are exact for decimals, so the second term is the error of the first.
-            estimate = "CAST(A / NULLIF(B, 0) AS HUGEINT)"
-            quotient = f"{estimate} + CAST((A - A % B - {estimate} * B) / NULLIF(B, 0) AS HUGEINT)"
-            has_remainder = "A % B <> 0"
-        # `quotient` is rounded toward zero.
-        template = f"({quotient} - CASE WHEN (A < 0) <> (B < 0) AND {has_remainder} THEN 1 ELSE 0 END)"
-        operands = {"A": binary.left, "B": binary.right}
-        return re.sub(r"\b[AB]\b", lambda match: f"({self.process(operands[match[0]], **options)})", template)
+        dividend, divisor = self.process(binary.left, **options), self.process(binary.right, **options)
+        return compile_floor_division(dividend, divisor, operand_types)
 
 
 class DefinitionCompiler(compiler.DDLCompiler):
@@ -228,8 +224,19 @@ class ExecutionContext(default.DefaultExecutionContext):
             )
 
 
-def convert_inserted_values(values: Sequence[Any]) -> pa.Array:
+def convert_text_values(values: Sequence[Any]) -> Sequence[Any]:
+    """For a text column, a common type would change the spelling: 1 beside 1.5 would be stored as `1.0`."""
+    value_types = {str if isinstance(value, str) else type(value) for value in values if value is not None}
+    if str in value_types and value_types & {bytes, bytearray, memoryview}:
+        raise TypeError("the values of a text column mix str and bytes; decode the bytes")
+    if value_types <= {int, float, Decimal} and (len(value_types) > 1 or Decimal in value_types):
+        return [None if value is None else format(value, "f" * isinstance(value, Decimal)) for value in values]
+    return values
+
+
+def convert_inserted_values(values: Sequence[Any], declared_type: types.TypeEngine[Any]) -> pa.Array:
     """Decimals that need more than 38 digits together become text, which `INSERT` converts one by one."""
+    values = convert_text_values(values) if isinstance(declared_type, types.String) else values
     decimals = [Decimal(value) for value in values if isinstance(value, Decimal) or type(value) is int]
     is_decimal_column = any(isinstance(value, Decimal) for value in values) and all(map(Decimal.is_finite, decimals))
     if is_decimal_column and len(decimals) == sum(value is not None for value in values):
@@ -263,6 +270,7 @@ class ColdqDialect(default.DefaultDialect):
     @classmethod
     def engine_created(cls, engine: Any) -> None:
         register_listeners(engine)
+        install_to_sql_guard()
 
     def create_connect_args(self, url: URL) -> "ConnectArgsType":
         options = parse_url_options({name: values[-1] for name, values in url.normalized_query.items()})
@@ -277,8 +285,9 @@ class ColdqDialect(default.DefaultDialect):
         match = re.fullmatch(r"(INSERT INTO .*) VALUES \(\?(, \?)*\)", statement, re.DOTALL)
         if not (match and context.isinsert):
             return super().do_executemany(cursor, statement, parameters, context)  # type: ignore[no-untyped-call,no-any-return]
-        columns = zip(*parameters, strict=True)
-        rows = {f"c{index}": convert_inserted_values(column) for index, column in enumerate(columns)}
+        declared_types = [context.compiled.binds[name].type for name in context.compiled.positiontup]
+        columns = zip(zip(*parameters, strict=True), declared_types, strict=True)
+        rows = {f"c{index}": convert_inserted_values(*column) for index, column in enumerate(columns)}
         # A local column without a type is an `INTEGER`, which does not convert to a time.
         selection = ", ".join("NULL" if pa.types.is_null(column.type) else name for name, column in rows.items())
         text = f'{match[1]} SELECT {selection} FROM "#rows"'
@@ -291,6 +300,12 @@ class ColdqDialect(default.DefaultDialect):
     def set_isolation_level(self, dbapi_connection: Any, level: str) -> None:
         if level != "AUTOCOMMIT":
             raise exc.ArgumentError(f"isolation_level={level!r} is not supported; execute BEGIN for a transaction")
+
+    def do_begin(self, dbapi_connection: Any) -> None:
+        record_transaction_start(dbapi_connection)
+
+    def do_commit(self, dbapi_connection: Any) -> None:
+        commit_transaction(dbapi_connection)
 
     def do_rollback(self, dbapi_connection: Any) -> None:
         roll_back_transaction(dbapi_connection)

@@ -9,6 +9,8 @@ from typing import Any
 from sqlalchemy import event
 from sqlalchemy.engine import Connection, ExceptionContext
 
+from coldq.sqlalchemy_frames import iterate_pandas_stack_frames
+
 # SQLAlchemy gives a compiler no connection, and has no event for its errors.
 executing_connection: ContextVar["weakref.ref[Connection] | None"] = ContextVar("executing_connection", default=None)
 # True between an error and the rollback that SQLAlchemy runs by itself if the error was outside its own transactions.
@@ -55,9 +57,28 @@ def handle_error(context: ExceptionContext) -> None:
         is_rollback_implicit.set(not connection.in_transaction())
 
 
+def record_transaction_start(dbapi_connection: Any) -> None:
+    """SQLAlchemy 1.4 does not know that `BEGIN` has opened a transaction, so pandas begins and ends another in it."""
+    dbapi_connection.info["is_nested"] = dbapi_connection._native.has_transaction()
+
+
+def is_nested_pandas_transaction(dbapi_connection: Any) -> bool:
+    """Is called once, when the transaction ends. The pool also rolls back connections that have no `info`."""
+    try:
+        is_nested = dbapi_connection.info.pop("is_nested", False)
+    except (AttributeError, NotImplementedError):
+        return False
+    return is_nested and any(iterate_pandas_stack_frames())
+
+
+def commit_transaction(dbapi_connection: Any) -> None:
+    if not is_nested_pandas_transaction(dbapi_connection):
+        dbapi_connection.commit()
+
+
 def roll_back_transaction(dbapi_connection: Any) -> None:
     """An implicit rollback leaves the transaction open and failed. Otherwise later statements would each commit."""
-    if is_rollback_implicit.get():
+    if is_nested_pandas_transaction(dbapi_connection) or is_rollback_implicit.get():
         is_rollback_implicit.set(False)
         dbapi_connection._native.fail_transaction()
     else:

@@ -6,25 +6,54 @@ Its statements carry no trace of that, so the check reads the frame from the `SQ
 
 import inspect
 from collections.abc import Iterator, Mapping
+from functools import cache, wraps
+from types import FrameType
 from typing import Any
 
 import pyarrow as pa
 from sqlalchemy import types
+from sqlalchemy.engine import Connection
 
 from coldq.errors import ProgrammingError
 from coldq.inputs import CONVERSION_ERRORS, convert_column, is_instance
 
 
-def find_pandas_table(table_name: str) -> Any:
-    """Returns the `SQLTable` of the `to_sql` that is writing `table_name` in this thread, or `None`."""
+def iterate_pandas_stack_frames() -> Iterator[FrameType]:
     stack_frame = inspect.currentframe()
     while stack_frame is not None:
         if stack_frame.f_globals.get("__name__") == "pandas.io.sql":
-            table: Any = stack_frame.f_locals.get("self")
-            if is_instance(table, "SQLTable", ["pandas.io.sql"]) and table.name == table_name:
-                return None if table.frame is None else table
+            yield stack_frame
         stack_frame = stack_frame.f_back
+
+
+def find_pandas_table(table_name: str) -> Any:
+    """Returns the `SQLTable` of the `to_sql` that is writing `table_name` in this thread, or `None`."""
+    for stack_frame in iterate_pandas_stack_frames():
+        table: Any = stack_frame.f_locals.get("self")
+        if is_instance(table, "SQLTable", ["pandas.io.sql"]) and table.name == table_name:
+            return None if table.frame is None else table
     return None
+
+
+@cache
+def install_to_sql_guard() -> None:
+    """Makes pandas' own errors in `to_sql` fail the transaction. pandas does not report them to the connection."""
+    try:
+        from pandas.io import sql
+    except ImportError:
+        return
+    write_frame = sql.to_sql
+
+    @wraps(write_frame)
+    def guard_to_sql(frame: Any, name: str, con: Any, *arguments: Any, **options: Any) -> Any:
+        try:
+            return write_frame(frame, name, con, *arguments, **options)
+        except BaseException:
+            if isinstance(con, Connection) and con.dialect.name == "coldq" and not (con.closed or con.invalidated):
+                con.connection._native.fail_transaction()
+            raise
+
+    sql.to_sql = guard_to_sql
 
 
 def iterate_columns(table: Any) -> Iterator[tuple[Any, Any]]:
