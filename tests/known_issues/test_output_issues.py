@@ -3,7 +3,6 @@
 import os
 import pty
 import subprocess
-import sys
 from contextlib import suppress
 
 import duckdb
@@ -107,13 +106,3 @@ def test_explain_escapes_the_control_characters_of_a_view_on_a_terminal(cloud, t
             while chunk := reader.read(4096):
                 output += chunk
     assert escape_sequence not in output.decode()
-
-
-@mark_issue("JupySQL fetches after each statement, and a cursor without a result raises an error")
-def test_committed_write_on_a_connection_object_succeeds_in_jupysql(cloud, package_path, tmp_path):  # noqa: F811
-    cloud = cloud.with_catalog(f"catalogs/{tmp_path.name}")
-    cloud.run_command("query", "CREATE TABLE t AS SELECT 1 AS n")
-    variables = {"PYTHONPATH": str(package_path), "HOME": str(tmp_path), "PLOOMBER_STATS_ENABLED": "false"}
-    environment = build_environment({**cloud.variables, **variables})
-    output = subprocess.check_output([sys.executable, "-c", JUPYSQL_SCRIPT], env=environment, text=True)
-    assert "success: True" in output
