@@ -166,3 +166,4 @@ def test_superset_rewrites_a_statement_without_changing_its_rows(connection, mon
     sql = """SELECT id / 1_000, id // 2, 'AB' ~ '^A', 'AB' !~ '^A', regexp_full_match('AB', 'A'),
         'AB' !~ '^A' IS NULL, id NOT IN (1) IS NULL, list_sort([1, 2], 'DESC') FROM samples ORDER BY size NULLS FIRST"""
     assert connection.sql(sqlglot.transpile(sql, read=dialect)[0]).to_rows() == connection.sql(sql).to_rows()
+    assert sqlglot.transpile("SELECT 0x10", read=dialect) == ["SELECT 16"]

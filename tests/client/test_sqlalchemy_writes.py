@@ -179,13 +179,13 @@ def test_sqlalchemy_1_neither_commits_nor_ends_a_transaction_by_itself(
     assert stdout.splitlines() == [f"[({value},)]" for value in expected_values], stderr
 
 
-@pytest.mark.filterwarnings("ignore:pandas only supports")
 def test_pandas_does_not_end_the_failed_transaction_of_a_plain_connection(coldq, connection):
     connection.sql("CREATE TABLE t AS SELECT 1 AS n")
     connection.sql("BEGIN")
     connection.sql("DELETE FROM t")
-    with pytest.raises((coldq.Error, pandas.errors.DatabaseError)):
-        pandas.DataFrame({"n": [2]}).to_sql("t", connection, if_exists="append", index=False)
+    # pandas 2 also rolls back after each failed statement, such as that of `read_sql`.
+    with pytest.raises(coldq.Error), pandas.io.sql.SQLiteDatabase(connection).run_transaction() as cursor:
+        cursor.execute("FROM missing")
     with pytest.raises(coldq.Error, match="transaction"):
         connection.sql("INSERT INTO t VALUES (3)")
     connection.rollback()

@@ -13,19 +13,11 @@ from pyarrow import parquet
 from harness.process import build_environment
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request
-from tests.support.client_fixtures import package_path  # noqa: F401
 from tests.support.export_requests import format_copy, is_completion
 from tests.support.substituted_types import FIRST, load_orders
 
 # XOR with the generator polynomial of CRC-32, at any offset, does not change a message's checksum.
 CRC32_POLYNOMIAL = 0x1DB710641
-JUPYSQL_SCRIPT = """import coldq
-from IPython.core.interactiveshell import InteractiveShell
-shell = InteractiveShell.instance()
-shell.user_ns["connection"] = coldq.connect()
-shell.run_line_magic("load_ext", "sql")
-shell.run_line_magic("sql", "connection")
-print("success:", shell.run_cell("%sql INSERT INTO t VALUES (2)").success)"""
 
 
 def mark_issue(reason):

@@ -6,7 +6,7 @@ Superset parses each statement and generates it again. Its generic dialect would
 
 from typing import Any
 
-from sqlglot import expressions
+from sqlglot import TokenType, expressions
 from sqlglot.dialects.duckdb import DuckDB
 from sqlglot.parser import binary_range_parser
 from superset.db_engine_specs.base import BaseEngineSpec
@@ -17,10 +17,18 @@ from superset.sql.parse import SQLGLOT_DIALECTS
 class ColdqDialect(DuckDB):
     """Superset's sqlglot follows DuckDB 1, whose `~` matches the whole text. Here it matches any part."""
 
+    class Tokenizer(DuckDB.tokenizer_class):  # type: ignore[valid-type,misc]
+        # Otherwise `0x10` becomes `0 AS x10`.
+        HEX_STRINGS = [("0x", ""), ("0X", "")]  # noqa: RUF012
+
     class Parser(DuckDB.parser_class):  # type: ignore[valid-type,misc]
         RANGE_PARSERS = {  # noqa: RUF012
             **DuckDB.parser_class.RANGE_PARSERS,
             DuckDB.tokenizer_class.SINGLE_TOKENS["~"]: binary_range_parser(expressions.RegexpLike),
+        }
+        PRIMARY_PARSERS = {  # noqa: RUF012
+            **DuckDB.parser_class.PRIMARY_PARSERS,
+            TokenType.HEX_STRING: lambda _, token: expressions.Literal.number(int(token.text, 16)),
         }
         # sqlglot would drop the order of `list_sort(values, 'DESC')`. It keeps an unknown function as it is.
         FUNCTIONS = {  # noqa: RUF012
