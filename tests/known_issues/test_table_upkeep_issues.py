@@ -6,8 +6,10 @@ import pytest
 
 from harness.cloud import start_cloud
 from harness.process import CommandError
+from tests.support.multipart_uploads import upload_in_parts
 from tests.support.old_catalogs import OldCatalog, read_objects
 from tests.support.optimized_tables import Table
+from tests.support.parquet_files import encode_file
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="fastparquet gives a categorical the same index")
@@ -36,6 +38,16 @@ def test_redelivery_is_refused_if_a_load_time_is_the_only_date_or_timestamp(clou
     table.add_files()
     table.run_sql("DELETE FROM t")
     table.put_file("day=1/b.parquet", id=[1], loaded_at=[datetime(2026, 1, 3)])
+    assert table.add_files(check=False).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next day's file may have the same size")
+def test_copy_with_another_etag_is_refused_if_it_stores_no_date_or_timestamp(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1])
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    upload_in_parts(table, f"{table.prefix}/day=2/a.parquet", encode_file({"id": [1]}))
     assert table.add_files(check=False).returncode == 1
 
 

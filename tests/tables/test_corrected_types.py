@@ -67,7 +67,7 @@ def test_promoted_uuid_bytes_are_not_read_as_text(table):
     assert table.run_sql("SELECT v FROM t") == ["ff" * 16] * 2
 
 
-@pytest.mark.parametrize(("old_value", "new_value", "expected"), [(["x"], [7], "v[1]"), ({"a": "x"}, {"b": 7}, "v.b")])
+@pytest.mark.parametrize(("old_value", "new_value", "expected"), [(["x"], [7], "v[1]"), ({"a": "x"}, {"a": 7}, "v.a")])
 def test_null_list_or_struct_of_a_written_file_takes_any_type(table, old_value, new_value, expected):
     promote_first_day(table, pa.nulls(1, pa.array([old_value]).type), [old_value])
     table.run_sql("INSERT INTO t (id, day) VALUES (3, 3)")

@@ -4,6 +4,7 @@ from datetime import date, datetime
 
 import pytest
 
+from tests.support.multipart_uploads import upload_in_parts
 from tests.support.optimized_tables import Table
 
 DAY = "date=2026-01-05"
@@ -163,6 +164,17 @@ def test_load_time_does_not_hide_a_second_delivery(table, directory, is_promoted
     table.refresh_files()
     put_rows(table, directory.format(5) + "c", [1, 2], loaded_at=datetime(2026, 1, 9))
     table.assert_refresh_fails("c` may repeat rows")
+
+
+def test_copy_with_another_etag_in_another_partition_needs_a_decision(table):
+    put_rows(table, f"{DAY}/a", [1, 2])
+    table.add_files()
+    promote_all(table)
+    put_rows(table, "date=2026-01-06/a", [1, 2], day=6)
+    table.refresh_files()
+    body = table.client.get_object(Bucket=table.cloud.bucket, Key=f"{table.prefix}/{DAY}/a")["Body"].read()
+    upload_in_parts(table, f"{table.prefix}/date=2026-01-07/a", body)
+    table.assert_refresh_fails("07/a` may repeat rows")
 
 
 def test_stored_order_says_which_column_tells_files_apart(table):

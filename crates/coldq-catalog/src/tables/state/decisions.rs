@@ -78,7 +78,7 @@ impl<'a> PendingDecisions<'a> {
         let (mut accepted_files, mut removed_files) = Default::default();
         let accepted_keys;
         if self.needs_next_statistics(next) {
-            let find_repetitions = |keys| next.find_repetitions(keys, &row_rule, &statistics.next_scan_list);
+            let find_repetitions = |keys| next.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
             let (files, retired_keys) = find_repetitions(&self.unconfirmed_keys)?;
             if !files.is_empty() {
                 let old_keys: HashSet<&String> = previous.iterate_listed_files().map(|file| &file.key).collect();
@@ -193,9 +193,10 @@ impl TableState {
     }
 
     /// Returns the base files with one of `keys` that have rows, and either the key or the ETag of a remembered file, or
-    /// overlap one. Also returns the keys of those remembered files.
+    /// overlap one, or look like its copy. Also returns the keys of those remembered files.
     fn find_repetitions(
         &self,
+        previous: &Self,
         keys: &HashSet<&str>,
         rule: &OverlapRule<'_>,
         statistics: &FileStatistics,
@@ -204,24 +205,44 @@ impl TableState {
         let by_key: HashMap<_, _> = self.iterate_remembered_files().map(|file| (&file.key, file)).collect();
         let by_etag: HashMap<_, _> = self.iterate_remembered_files().map(|file| (&file.etag, file)).collect();
         let (mut repeating_keys, mut remembered_keys, mut other_keys) = (HashSet::new(), Vec::new(), Vec::new());
+        let mut keys_by_size: HashMap<_, Vec<&str>> = HashMap::new();
         for file in files.clone() {
             match by_key.get(&file.key).or(by_etag.get(&file.etag)) {
                 Some(remembered) => {
-                    repeating_keys.insert(file.key.as_str());
-                    remembered_keys.push(remembered.key.as_str());
+                    repeating_keys.insert(file.key.clone());
+                    remembered_keys.push(remembered.key.clone());
                 }
-                None => other_keys.push(file.key.as_str()),
+                None => {
+                    other_keys.push(file.key.as_str());
+                    keys_by_size.entry((file.size, file.row_count)).or_default().push(file.key.as_str());
+                }
             }
         }
+        let retired_files = previous.promoted_parts.iter().flat_map(|part| &part.sources).map(|indexed| &indexed.file);
+        let keys_of_equal_size: HashMap<_, _> = (retired_files.chain(previous.iterate_listed_files()))
+            .filter_map(|file| Some((file.get_version(), keys_by_size.get(&(file.size, file.row_count))?)))
+            .collect();
         let other_files = statistics.select_files(other_keys.into_iter())?;
         for group in self.remembered_files.iter().filter(|group| !group.is_ignored) {
             let keys = group.files.iter().map(|file| file.key.as_str()).collect_vec();
-            let overlap = rule.find_overlap(&keys, &group.ranges, &other_files)?;
-            repeating_keys.extend(overlap.file_indices.into_iter().map(|index| other_files.keys[index]));
-            remembered_keys.extend(overlap.key_indices.into_iter().map(|index| keys[index]));
+            let mut compare_files = |rule: &OverlapRule<'_>, keys: &[&str], files: &ComparedFiles<'_>| {
+                let overlap = rule.find_overlap(keys, &group.ranges, files)?;
+                repeating_keys.extend(overlap.file_indices.into_iter().map(|index| files.keys[index].to_owned()));
+                remembered_keys.extend(overlap.key_indices.into_iter().map(|index| keys[index].to_owned()));
+                Result::<()>::Ok(())
+            };
+            compare_files(rule, &keys, &other_files)?;
+            // A copy has another ETag under SSE-KMS, or if it was uploaded in other parts.
+            for file in &group.files {
+                if let Some(copy_keys) = keys_of_equal_size.get(&file.get_version())
+                    && let Some(rule) = OverlapRule::for_copies(&self.columns, &group.ranges)
+                {
+                    compare_files(&rule, &[&file.key], &statistics.select_files(copy_keys.iter().copied())?)?;
+                }
+            }
         }
         let files = files.filter(|file| repeating_keys.contains(file.key.as_str())).collect();
-        Ok((files, remembered_keys.into_iter().sorted().dedup().map(str::to_owned).collect()))
+        Ok((files, remembered_keys.into_iter().sorted().dedup().collect()))
     }
 
     /// `statistics` describes the scan list, so a source of a part gets the bounds of the whole part.

@@ -209,6 +209,17 @@ impl<'a> OverlapRule<'a> {
         rule
     }
 
+    /// For files that may have the same bytes, in any directories. Returns `None` unless `ranges` has a date or a timestamp
+    /// that files store, since the next day's file may then differ only in its directory.
+    pub fn for_copies(columns: &'a [TableColumn], ranges: &[ColumnRange]) -> Option<Self> {
+        let is_compared = |column: &&TableColumn| {
+            !column.is_partition && is_date_or_timestamp(&column.data_type) && find_range(ranges, column).is_some()
+        };
+        let required_columns = columns.iter().filter(is_compared).collect_vec();
+        let rule = Self { required_columns, alternative_columns: Vec::new(), compares_dates: false };
+        (!rule.required_columns.is_empty()).then_some(rule)
+    }
+
     /// Returns the names of the columns of which a stored order would choose one.
     pub fn list_ambiguous_names(&self) -> Vec<String> {
         let columns = self.alternative_columns.iter().filter(|_| self.alternative_columns.len() > 1);
