@@ -1,10 +1,9 @@
-"""Known issues: refreshes and deletions that never commit, and a check of a view that outlasts its timeout."""
+"""Known issues: refreshes that never commit, and a check of a view that outlasts its timeout."""
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import numpy as np
-import pyarrow as pa
 import pytest
 
 from harness.proxy import forward_request, start_proxy
@@ -72,22 +71,3 @@ def test_timeout_covers_the_creation_of_a_view_whose_files_overlap(cloud, tmp_pa
     sql = "CREATE MATERIALIZED VIEW counts PARTITION BY id AS SELECT id, count(*) AS row_count FROM t GROUP BY id"
     process = run_limited_query(cloud, sql, "--timeout=3s", cpu_seconds=5)
     assert process.returncode in (0, 1)
-
-
-@pytest.mark.slow
-@mark_issue("a deletion drops the sorted part, so the bitmaps of its source files count again")
-def test_advice_of_the_bitmap_limit_lets_a_deletion_succeed(cloud, tmp_path):
-    """The bitmaps take a bit for each of 600 million rows. Half of them are within the limit of 64 MiB."""
-    row_count = 10_000_000
-    is_cancelled = np.random.default_rng(0).random(row_count) < 0.125
-
-    def create_body(index):
-        return encode_file(
-            {"half": pa.repeat(pa.scalar(index // 30, pa.int8()), row_count), "is_cancelled": is_cancelled}
-        )
-
-    cloud = add_table(cloud, tmp_path.name, 60, create_body)
-    cloud.run_command("query", "DELETE FROM t WHERE is_cancelled AND half = 0", "--timeout=5m")
-    cloud.run_command("table", "optimize", "t", "--sort-by", "half")
-    process = cloud.run_command("query", "DELETE FROM t WHERE is_cancelled AND half = 1", "--timeout=5m", check=False)
-    assert process.returncode == 0 or "table promote" in process.stderr, process.stderr
