@@ -3,7 +3,7 @@
 //! A file holds the block's bytes and then one CRC-32 per 16 KiB chunk, so a ranged read fetches and verifies only the
 //! chunks that it overlaps. The checksums are seeded with the block ID, which also exposes a misplaced file.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
@@ -101,24 +101,23 @@ impl BlockDisk {
         self.get_founding_marker_path(group).try_exists()
     }
 
-    /// Notes that `group` works with `index_id`, and returns the last epoch of the files that this disk had got from
-    /// other indexes when it first met that one, or 0. The first index that it meets is taken to own its files.
+    /// Notes that `group` works with `index_id`. Returns the last epoch of the files that this disk had when that index
+    /// replaced another, or 0. The first index that it meets is taken to own its files.
     pub fn record_index(&self, group: GroupIndex, index_id: &str) -> io::Result<u32> {
         let path = self.get_founding_marker_path(group);
         let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
-        // The marker of an earlier build is empty.
-        let mut foreign_epochs: BTreeMap<String, u32> =
-            if bytes.is_empty() { BTreeMap::new() } else { serde_json::from_slice(&bytes)? };
-        if let Some(&epoch) = foreign_epochs.get(index_id) {
-            return Ok(epoch);
-        }
-        let foreign_ids = if foreign_epochs.is_empty() { HashSet::new() } else { self.list_blocks(group)? };
-        let epoch = foreign_ids.iter().map(|id| id.epoch).max().unwrap_or(0);
-        if epoch > 0 {
-            tracing::warn!("index group {group} has another origin than before, so the blocks that it lacks are kept");
-        }
-        foreign_epochs.insert(index_id.to_owned(), epoch);
-        write_file_atomically(&path, &serde_json::to_vec(&foreign_epochs)?)?;
+        let epoch = match serde_json::from_slice::<(String, u32)>(&bytes) {
+            Ok((recorded_id, epoch)) if recorded_id == index_id => return Ok(epoch),
+            // The marker of an earlier build is empty.
+            _ if bytes.is_empty() => 0,
+            _ => {
+                tracing::warn!(
+                    "index group {group} may be another cloud's, so the earlier blocks that it lacks are kept"
+                );
+                self.list_blocks(group)?.iter().map(|id| id.epoch).max().unwrap_or(0)
+            }
+        };
+        write_file_atomically(&path, &serde_json::to_vec(&(index_id, epoch))?)?;
         Ok(epoch)
     }
 

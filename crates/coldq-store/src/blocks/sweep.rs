@@ -46,7 +46,8 @@ impl BlockNode {
     /// Fails if a file of a live block had to stay, so that the caller tries again.
     pub(super) async fn sweep_files(&self, group: GroupIndex, ids: &[BlockId], uploads: Uploads) -> StoreResult<()> {
         let mut first_result = Ok(());
-        for ids in ids.chunks(MAX_BATCH_FILE_COUNT) {
+        // Even without files, a batch records which index the node works with.
+        for ids in ids.chunks(MAX_BATCH_FILE_COUNT).chain(ids.is_empty().then_some(ids)) {
             for (file, error) in self.sweep_batch(group, ids, uploads).await? {
                 let is_lost = matches!(error, StoreError::MissingBlock(_) | StoreError::CorruptBlock(_));
                 let result = if is_lost { self.return_file(&file).await } else { Ok(()) };

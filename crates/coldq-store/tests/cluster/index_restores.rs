@@ -95,26 +95,50 @@ async fn move_that_commits_after_a_sweep_of_its_new_holder_loses_no_single_copy(
 #[tokio::test]
 async fn index_of_another_cloud_sweeps_none_of_this_clouds_blocks() -> Result<()> {
     let create_options = || ClusterOptions { store_count: 1, arguments: SHORT_TIMERS, ..Default::default() };
-    let (own_backup, foreign_backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let foreign_backup = tempfile::tempdir()?;
     copy_index(&mut Cluster::start(create_options()).await?, foreign_backup.path(), "", false)?;
     let mut cluster = Cluster::start(create_options()).await?;
-    write_samples(&cluster, 0, "samples").await?;
     let marker_directory = cluster.get_data_directory(Node::Store(0)).join("founded-groups");
     let has_markers = async || Ok((0..3).all(|group| marker_directory.join(group.to_string()).exists()));
     wait_until("all groups are recorded", has_markers).await?;
-    let own_paths = cluster.list_block_files(0);
-    copy_index(&mut cluster, own_backup.path(), "", false)?;
+    let read_marker_id = |group: u8| {
+        let marker = fs::read_to_string(marker_directory.join(group.to_string())).unwrap_or_default();
+        marker.split(',').next().map(str::to_owned)
+    };
+    let read_marker_ids = || [0, 1, 2].map(read_marker_id);
+    let own_ids = read_marker_ids();
 
-    copy_index(&mut cluster, foreign_backup.path(), "", true)?;
+    for prefix in ["first", "second"] {
+        write_samples(&cluster, 0, prefix).await?;
+        let own_backup = tempfile::tempdir()?;
+        copy_index(&mut cluster, own_backup.path(), "", false)?;
+        copy_index(&mut cluster, foreign_backup.path(), "", true)?;
+        cluster.wait_until_healthy().await?;
+        // Several epochs end, and each is followed by a sweep.
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        copy_index(&mut cluster, own_backup.path(), "", true)?;
+        cluster.wait_until_healthy().await?;
+        verify_samples(&cluster, 0, prefix).await?;
+        let has_own_markers = async || Ok(read_marker_ids() == own_ids);
+        wait_until("the node has met its own index again", has_own_markers).await?;
+    }
+    verify_samples(&cluster, 0, "first").await
+}
 
-    cluster.wait_until_healthy().await?;
-    // Several epochs end, and each is followed by a sweep.
-    tokio::time::sleep(Duration::from_secs(20)).await;
-    assert!(own_paths.iter().all(|path| path.exists()));
-    copy_index(&mut cluster, own_backup.path(), "", true)?;
-    cluster.wait_until_healthy().await?;
-    verify_samples(&cluster, 0, "samples").await?;
-    wait_for_sweep(&cluster, 0, &own_paths).await
+#[tokio::test]
+async fn sweeps_continue_after_a_founding_marker_is_damaged() -> Result<()> {
+    let cluster =
+        Cluster::start(ClusterOptions { store_count: 1, arguments: SHORT_TIMERS, ..Default::default() }).await?;
+    let marker_directory = cluster.get_data_directory(Node::Store(0)).join("founded-groups");
+    let marker_paths = [0, 1, 2].map(|group| marker_directory.join(group.to_string()));
+    wait_until("all groups are recorded", async || Ok(marker_paths.iter().all(|path| path.exists()))).await?;
+
+    marker_paths.iter().try_for_each(|path| fs::write(path, "damaged"))?;
+
+    let is_rewritten = |path: &PathBuf| fs::read(path).is_ok_and(|bytes| bytes != b"damaged");
+    wait_until("the markers are rewritten", async || Ok(marker_paths.iter().all(is_rewritten))).await?;
+    write_samples(&cluster, 0, "samples").await?;
+    wait_for_sweep(&cluster, 0, &cluster.list_block_files(0)).await
 }
 
 #[tokio::test]
