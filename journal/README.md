@@ -7,6 +7,7 @@ Each note records one design decision: the problem, the options that were tried,
 
 - [Launch](launch.md)
 - [Tasks in waves](waves.md)
+- [Who answers for a task when processes disagree about waves](answering-for-tasks.md)
 - [Launch storms and the cost limit](launch-storms.md)
 - [Stragglers and lost workers](stragglers.md)
 - [Splitting a lagging task](task-splitting.md)
@@ -101,6 +102,9 @@ Each note records one design decision: the problem, the options that were tried,
 - [Concurrent steps of `table optimize`](concurrent-optimize.md)
 - [The CPU time of `table optimize`](sort-cpu-time.md)
 - [Deleting rows](deleting-rows.md)
+- [Positions that survive a `DELETE`](stable-positions.md)
+- [Redelivered files: which listings have two readings](redelivered-files.md)
+- [What a cleanup must know before it deletes](cleanup-evidence.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Files with two readings](ambiguous-files.md)
 - [Publishing an export through multipart uploads](export-uploads.md)
@@ -112,6 +116,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [JDBC without the driver](jdbc-without-the-driver.md)
 - [Delivering results](result-delivery.md)
 - [Ibis, SQLAlchemy and Flight SQL](connectors.md)
+- [Connectors that keep a value or refuse first](exact-connectors.md)
 
 ## Stand-ins
 

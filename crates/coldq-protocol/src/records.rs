@@ -11,7 +11,7 @@ use crate::{QueryId, QueryStatistics, TaskError};
 /// The version of the stored records and of a worker's response.
 pub const FORMAT_VERSION: u32 = 1;
 /// Covers the encodings of plans and scratch objects, which the client and the workers must share.
-pub const INVOCATION_FORMAT_VERSION: u32 = 7;
+pub const INVOCATION_FORMAT_VERSION: u32 = 8;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct QueryRecord {
