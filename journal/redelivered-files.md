@@ -40,3 +40,17 @@ A third change came from the older model's last step, which must always succeed:
   cover an evening file on the next UTC date, but would ask about both adjacent days, and accepting one of their files by mistake doubles its rows.
 - **An option that names the event time.** The stored order says it already.
 - **A test of whether a narrower type is exact for promoted values.** It depends on the source's type, the stored type and the cast. Keeping the stored type needs no such table.
+
+## Results
+
+`python -m checks.deliveries --steps 6 --jobs 8`, in batches of 100 sequences, with a dev build on 12 cores that other tests shared:
+
+| Build | Seeds | Failures |
+|---|---|---|
+| 7a9c5a6b, before it was rebased on d09dc2f5 | 0 to 999 | None |
+| dcc00463, before it was rebased on 70e31d9a | 1,000 to 1,199 | None |
+
+The first 1,000 sequences had 5,786 successful refreshes. The operator decided 1,490 times about new files, 640 times about retired files, 378 times about missing sources,
+and 87 times about rows that `--retire` would remove. Each sequence ends with an ordinary night, and none needed a decision.
+
+The vendor never has two deliveries with different row counts at a promotion, and always stores the event's time. [Those cases](bugs/redelivered-day-counted-twice.md) remain open.
