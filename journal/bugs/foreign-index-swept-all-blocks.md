@@ -8,5 +8,5 @@
 - Format: the marker, which was empty, now holds JSON. Earlier builds check only that it exists.
 - Cost: a file from before a change of identity stays for good if its own deletion is lost. A node that meets a foreign index at its first start after the upgrade is not protected.
 - The first fix kept one epoch for each identity, so that the right index would sweep everything again. An independent model tester of it found that a second wrong restore then deleted the blocks written in between (FXB1),
-  and that a damaged marker stopped all sweeps (FXB2). Now every change counts, and so does damage.
+  and that a damaged marker stopped all sweeps (FXB2). Now every change counts, and a marker that cannot be parsed is written anew.
 - Tests: `index_of_another_cloud_sweeps_none_of_this_clouds_blocks` and `sweeps_continue_after_a_founding_marker_is_damaged`.

@@ -108,9 +108,9 @@ impl BlockDisk {
         let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
         let epoch = match serde_json::from_slice::<(String, u32)>(&bytes) {
             Ok((recorded_id, epoch)) if recorded_id == index_id => return Ok(epoch),
-            // The marker of an earlier build is empty.
-            _ if bytes.is_empty() => 0,
-            _ => {
+            // The marker is new, damaged, or the empty one of an earlier build.
+            Err(_) => 0,
+            Ok(_) => {
                 tracing::warn!(
                     "index group {group} may be another cloud's, so the earlier blocks that it lacks are kept"
                 );
