@@ -286,7 +286,9 @@ def test_wrong_clock_of_one_index_node_aborts_no_upload_and_stops_no_garbage_col
     wait_until(lambda: not any(map(list_block_paths, store.nodes)), "the block is freed")
 
 
-def test_date_header_follows_a_clock_that_is_set_back(store, tmp_path):
+@pytest.mark.parametrize("role", ["store", "launcher"])
+def test_date_header_follows_a_clock_that_is_set_back(store, tmp_path, role):
+    node = list_nodes(store.cloud.directory, role)[0]
     offset_path, variables = tmp_path / "offset", create_faketime_variables("")
     offset_path.write_text("+0\n")
     del variables["FAKETIME"]
@@ -294,10 +296,10 @@ def test_date_header_follows_a_clock_that_is_set_back(store, tmp_path):
         "FAKETIME_TIMESTAMP_FILE": str(offset_path),
         "FAKETIME_CACHE_DURATION": "1",
     }
-    store.restart_nodes(store.nodes[:1], variables=variables)
+    store.restart_nodes([node], variables=variables)
 
     def is_date_ahead():
-        with closing(HTTPConnection(get_node_address(store.nodes[0]), timeout=60)) as connection:
+        with suppress(ConnectionError), closing(HTTPConnection(get_node_address(node), timeout=60)) as connection:
             connection.request("OPTIONS", "/")
             return parsedate_to_datetime(connection.getresponse().headers["Date"]).timestamp() > time.time() + 3600
 

@@ -3,6 +3,8 @@
 use std::convert::Infallible;
 
 use bytes::Bytes;
+use coldq_profile::add_date_header;
+use futures::FutureExt;
 use http::{HeaderValue, Request, Response, StatusCode};
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -17,7 +19,7 @@ pub(crate) async fn serve_http<F: Future<Output = HttpResponse>>(
     stream: TcpStream,
     handle_request: impl Fn(Request<Incoming>) -> F,
 ) {
-    let service = service_fn(move |request| futures::FutureExt::map(handle_request(request), Ok::<_, Infallible>));
+    let service = service_fn(move |request| handle_request(request).map(add_date_header).map(Ok::<_, Infallible>));
     if let Err(error) = hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service).await
     {
         tracing::debug!(%error, "HTTP connection failed");

@@ -14,7 +14,7 @@ mod peer_authentication;
 mod profile;
 mod token_bucket;
 
-pub use clock::get_unix_ms;
+pub use clock::{add_date_header, get_unix_ms};
 pub use credentials::{AccessKey, ClusterSecret, Credentials, KeyClass, REGION, SecretError};
 pub use durable_file::{TEMPORARY_EXTENSION, sync_parent_directory, write_file_atomically};
 pub use essential_task::{AbortOnPanic, spawn_essential_task};

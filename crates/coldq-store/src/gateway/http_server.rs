@@ -6,12 +6,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_profile::{AccessKey, ClusterSecret, is_probe_request};
+use coldq_profile::{AccessKey, ClusterSecret, add_date_header, is_probe_request};
 use futures::TryFutureExt;
-use http::header::{CONNECTION, DATE, EXPECT};
+use http::header::{CONNECTION, EXPECT};
 use http::{HeaderValue, Method, Request};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
@@ -117,13 +117,6 @@ impl HttpServer {
         }
         Ok(response)
     }
-}
-
-/// Clients take their clock from this header. Hyper's own stays frozen after the clock is set back, until it catches up.
-fn add_date_header(mut response: HttpResponse) -> HttpResponse {
-    let date = httpdate::fmt_http_date(SystemTime::now());
-    response.headers_mut().insert(DATE, date.try_into().expect("a date is ASCII"));
-    response
 }
 
 struct DerivedCredentials(ClusterSecret);
