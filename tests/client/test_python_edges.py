@@ -234,3 +234,17 @@ def test_infinite_dates_are_the_bounds_of_their_python_types(connection):
 def test_preview_shows_times_that_python_lacks(connection):
     html = connection.sql("SELECT TIME '24:00:00', TIME_NS '09:30:00.123456789', TIME '09:30:00.5'")._repr_html_()
     assert "<td>24:00:00</td><td>09:30:00.123456789</td><td>09:30:00.500000</td>" in html
+
+
+def test_write_reads_a_temporary_table_of_its_text_with_the_types_of_its_query(connection):
+    connection.sql("CREATE TABLE orders (id INTEGER, expiry DATE)")
+    connection.sql("CREATE TEMP TABLE batch AS SELECT 2 AS id, NULL AS expiry; INSERT INTO orders FROM batch")
+    assert connection.sql("FROM orders").to_rows() == [(2, None)]
+    connection.sql("CREATE TEMP TABLE saved AS FROM orders; DELETE FROM orders")
+    assert connection.sql("FROM saved").to_rows() == [(2, None)]
+
+
+def test_view_does_not_outlast_the_view_with_a_parameter_that_it_reads(connection):
+    views = "CREATE TEMP VIEW few AS FROM range($n); CREATE TEMP VIEW total AS SELECT count(*) AS n FROM few"
+    connection.sql(f"{views}; CREATE TABLE t AS FROM total", {"n": 2})
+    assert list(connection.list_tables()) == ["t"]

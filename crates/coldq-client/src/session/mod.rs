@@ -59,6 +59,7 @@ pub struct Session {
 }
 
 /// What a statement needs to run its queries.
+#[derive(Clone)]
 pub(crate) struct StatementContext<'a> {
     pub connection: Connection,
     pub options: QueryOptions,
@@ -354,11 +355,16 @@ impl Session {
         is_estimate: bool,
     ) -> Result<(&'a str, Command)> {
         context.start_statement(context.options.start_time.unwrap_or_else(Instant::now))?;
-        // One user's session keeps what precedes a write. A shared session, or an estimate, limits that to the text.
-        let outlasts_writes = self.keeps_transactions && !is_estimate;
-        let ends_with_query = matches!(commands.back(), Some((_, Command::Query)));
-        let may_inline = ends_with_query || !outlasts_writes;
-        while commands.len() > 1 && !(may_inline && context.can_inline_definitions(&commands, is_estimate).await?) {
+        // One user's session keeps what precedes a write, unless a definition needs this text's parameter values.
+        let needs_parameters = |(_, command): &(&str, Command)| {
+            matches!(command, Command::Create(definition) if matches!(definition.kind, ObjectKind::Macro | ObjectKind::View)
+                && definition.refuse_parameters().is_err())
+        };
+        let keeps_definitions = self.keeps_transactions
+            && !is_estimate
+            && !matches!(commands.back(), Some((_, Command::Query)))
+            && !commands.iter().any(needs_parameters);
+        while commands.len() > 1 && !context.can_inline_definitions(&commands, is_estimate).await? {
             let (statement, command) = commands.pop_front().expect("the length is checked");
             if let Command::Create(definition @ Definition { kind, name, .. }) = &command
                 && is_estimate
@@ -368,12 +374,8 @@ impl Session {
                     "the text cannot be estimated, because the temporary {kind} `{name}` must be evaluated before its query"
                 )));
             }
-            let needs_parameters = matches!(&command, Command::Create(definition)
-                if matches!(definition.kind, ObjectKind::Macro | ObjectKind::View) && definition.refuse_parameters().is_err());
-            let outlasts_text = match may_inline || needs_parameters {
-                true => commands.iter().all(|(text, command)| command.get_query(text).is_none()),
-                false => true,
-            };
+            let outlasts_text =
+                keeps_definitions || commands.iter().all(|(text, command)| command.get_query(text).is_none());
             Box::pin(self.run_command(context, statement, command, outlasts_text)).await?;
             context.start_statement(Instant::now())?;
         }
@@ -383,7 +385,16 @@ impl Session {
                 context.options.preserves_insertion_order = value;
             }
         }
-        context.local_statements = commands.into_iter().map(|(statement, _)| statement).collect();
+        context.local_statements = commands.iter().map(|&(statement, _)| statement).collect();
+        if keeps_definitions && !commands.is_empty() {
+            // The write is still planned with the definitions, so that it reads one version and keeps their types.
+            let mut session_context = StatementContext { local_statements: Vec::new(), ..context.clone() };
+            for (statement, command) in commands {
+                Box::pin(self.run_command(&mut session_context, statement, command, true)).await?;
+                session_context.start_statement(Instant::now())?;
+            }
+            context.start_statement(Instant::now())?;
+        }
         Ok(last_command)
     }
 
