@@ -23,6 +23,7 @@ class Sequence:
         self.has_directories = seed % 3 > 0
         self.files, self.base_files, self.retired_files = {}, {}, []
         self.next_id, self.log, self.retired_copies = 0, [], {}
+        self.has_promoted_double = False
 
     def create_rows(self, day):
         self.next_id += 2
@@ -95,6 +96,7 @@ class Sequence:
 
     def promote_table(self):
         self.optimize_table()
+        self.has_promoted_double |= self.control.cloud.run_query("SELECT price FROM t").table["price"].type == "double"
         self.log.append(self.optimized.promote_parts("--all", "--accept", f"{self.optimized.url}/").stderr)
         for name, rows in self.base_files.items():
             self.retired_files.append((name, rows))
@@ -128,6 +130,7 @@ class Sequence:
         """Starts again from the originals of the promoted rows."""
         self.files = self.base_files | self.retired_copies
         self.base_files, self.retired_files, self.retired_copies = {}, [], {}
+        self.has_promoted_double = False
         self.optimized, self.control = Table(self.optimized.cloud), Table(self.control.cloud)
         for name, rows in self.files.items():
             self.optimized.put_file(name, **rows)
@@ -137,8 +140,8 @@ class Sequence:
         actual, expected = (table.cloud.run_query("FROM t").table for table in (self.optimized, self.control))
         names = sorted(expected.column_names)
         assert sorted(actual.column_names) == names
-        if self.retired_copies and actual.schema.field("price").type == pa.float64():
-            # A promoted file keeps its type after the last file that needed it is gone.
+        if self.has_promoted_double and actual.schema.field("price").type == pa.float64():
+            # A file that was promoted as DOUBLE keeps its type after the last file that needed it is gone.
             expected = expected.drop_columns("price").append_column("price", expected["price"].cast(pa.float64()))
         assert actual.select(names).schema == expected.select(names).schema
         assert sorted(map(str, actual.select(names).to_pylist())) == sorted(

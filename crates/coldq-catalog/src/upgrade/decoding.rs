@@ -55,7 +55,7 @@ impl Catalog {
             number,
             created_unix_ms,
             // Any such version may have committed a listing of any table.
-            listing_numbers: tables.iter().map(|(name, _)| (name.to_ascii_lowercase(), number)).collect(),
+            listing_numbers: tables.keys().map(|name| (name.to_ascii_lowercase(), number)).collect(),
             tables: tables.into_iter().map(decode_table).collect::<Result<_>>()?,
             views: restore_definition_keys(version.views),
             macros: restore_definition_keys(version.macros),

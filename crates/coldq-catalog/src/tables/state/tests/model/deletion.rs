@@ -42,7 +42,8 @@ impl Model {
         deletions.extend(self.select_rows(&sources, is_selected));
         let statistics = self.describe_files(&state, &[&scan_list[..], &sources].concat());
         state.delete_rows(&deletions, &statistics, &TableOrder::default()).unwrap();
-        // A promoted file may have been the only reason for a wider type.
+        assert_eq!(state.columns, self.state.columns);
+        // A promoted file may have been the only reason for a wider type, which the next refresh then narrows.
         if state.promoted_parts.iter().flat_map(|part| &part.file_keys).count() == promoted_file_count {
             self.check_same_columns(&state);
         }
