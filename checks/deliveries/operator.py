@@ -27,7 +27,7 @@ def parse_keys(error: str, pattern: str) -> list[str]:
 class Operator:
     def __init__(self, cloud: Cloud, vendor: Vendor, random: Random) -> None:
         self.cloud, self.vendor, self.random = cloud, vendor, random
-        self.partition_column = "date" if vendor.has_date_column else "ts"
+        self.partition_column = vendor.partition_column
         self.promoted_rows: set[Row] = set()
         self.counts: Counter[tuple[str, str]] = Counter()
         self.log: list[str] = []
@@ -42,14 +42,15 @@ class Operator:
         return process
 
     def query_rows(self) -> list[Row]:
-        output = self.run_command("query", "query", "SELECT id, ts::DATE, exchange, price::BIGINT FROM t").stdout
+        time = "make_timestamp(ts)" if self.vendor.has_epoch_times else "ts"
+        output = self.run_command("query", "query", f"SELECT id, {time}::DATE, exchange, price::BIGINT FROM t").stdout
         lines = list(csv.reader(io.StringIO(output)))[1:]
         return sorted(Row(int(id), date.fromisoformat(day), name, int(price)) for id, day, name, price in lines)
 
     def delete_day(self, day: date, exchange: str | None = None) -> None:
-        sql = f"DELETE FROM t WHERE ts::DATE = '{day}'" + (f" AND exchange = '{exchange}'" if exchange else "")
-        if self.partition_column == "date":
-            sql = sql.replace("ts::DATE", "date")
+        column = "ts::DATE" if self.partition_column == "ts" else self.partition_column
+        sql = f"DELETE FROM t WHERE {column} = '{self.vendor.format_partition_value(day)}'"
+        sql += f" AND exchange = '{exchange}'" if exchange else ""
         process = self.run_command("delete", "query", sql, check=False)
         if process.returncode and exchange and "needs its sources" in process.stderr:
             self.delete_day(day)
@@ -122,7 +123,8 @@ class Operator:
 
     def promote_day(self, day: date, is_delivery_complete: bool) -> bool:
         """Returns false if the promotion must wait for the rest of a delivery."""
-        arguments = ["table", "promote", "t", "--partition", f"{self.partition_column}={day}"]
+        partition = f"{self.partition_column}={self.vendor.format_partition_value(day)}"
+        arguments = ["table", "promote", "t", "--partition", partition]
         process = self.run_command("promote", *arguments, check=False)
         if keys := parse_keys(process.stderr, "the files KEYS may be several deliveries"):
             if not is_delivery_complete:

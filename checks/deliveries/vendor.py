@@ -19,6 +19,8 @@ LAYOUTS = [
     "date={date}/exchange={exchange}/{name}",
     "exchange={exchange}/date={date}/{name}",
     "exchange={exchange}/{date}-{name}",
+    "date={date:%Y%m%d}/exchange={exchange}/{name}",
+    "year={date.year}/month={date.month}/day={date.day}/{exchange}-{name}",
 ]
 
 
@@ -53,6 +55,12 @@ class Vendor:
         self.prefix, self.layout, self.random = prefix, layout, random
         self.has_load_time = random.random() < 0.5
         self.has_date_column = "date=" in layout or random.random() < 0.3
+        self.partition_column = "date" if self.has_date_column else "ts"
+        self.has_epoch_times = "%Y" in layout or "day=" in layout
+        """If true, the directories and `ts` have integers, and only the load time has a time type."""
+        if self.has_epoch_times:
+            self.has_load_time, self.has_date_column = True, False
+            self.partition_column = "day" if "day=" in layout else "date"
         self.files: dict[str, File] = {}
         """The valid files, by key, whether or not their objects still exist."""
         self.cancelled_ids: set[int] = set()
@@ -68,6 +76,11 @@ class Vendor:
         self.last_number += 1
         return self.last_number
 
+    def format_partition_value(self, day: date) -> str:
+        if not self.has_epoch_times:
+            return str(day)
+        return str(day.day) if self.partition_column == "day" else f"{day:%Y%m%d}"
+
     def get_key(self, file: File) -> str:
         return f"{self.prefix}{self.layout.format(date=file.day, exchange=file.exchange, name=file.name)}.parquet"
 
@@ -79,6 +92,8 @@ class Vendor:
             "ts": pa.array([start + timedelta(minutes=10 * index) for index in range(len(file.rows))]),
             "price": pa.array([row.price for row in file.rows], self.random.choice(["int32"] * 9 + ["float64"])),
         }
+        if self.has_epoch_times:
+            columns["ts"] = columns["ts"].cast(pa.int64())
         if self.has_date_column and "date=" not in self.layout:
             columns["date"] = pa.array([row.day for row in file.rows])
         if "exchange=" not in self.layout:

@@ -273,6 +273,7 @@ def predict_refresh_with_moves(
     if (
         not base_files
         or any(has_overlap(list_days([file]), days) for file in unconfirmed_files for days in remembered_days)
+        or (moves.keys() and not set(moves.values()) <= old_files and table.retired_files)
         or (undecided_files and (options.accepted_name or removed_files))
         or (skipped_files and removed_files and not options.drops_missing_files)
     ):
@@ -345,6 +346,10 @@ def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> s
     if any(len(set(counts)) < len(counts) for counts in row_counts):
         # Two sources may look like two deliveries.
         outcomes.add(Outcome(table, False))
+    return outcomes | {Outcome(promote_parts(table, parts), table.exists)}
+
+
+def promote_parts(table: Table, parts: Iterable[Part]) -> Table:
     for part in parts:
         name = ",".join(sorted(f"({file.key} {file.etag})" for file in part.sources))
         merged_file = File(None, f"{len(table.promoted_parts)} {name}", tuple(sorted(table.read_rows(part.sources))))
@@ -359,7 +364,7 @@ def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> s
             retired_files=table.retired_files | select_listed_files(part.sources),
             remembered_files=table.remembered_files | select_listed_files(part.sources),
         )
-    return outcomes | {Outcome(table, table.exists)}
+    return table
 
 
 def predict_insert(table: Table, row: Row) -> set[Outcome]:
@@ -410,11 +415,22 @@ def predict_delete(table: Table, listing: Listing, is_selected: Callable[[Row], 
 
 
 def predict_restore(table: Table, listing: Listing, source_listing: Listing, earlier: Table) -> set[Outcome]:
-    """It promotes each part with a source that `source_listing` lacks."""
+    """It promotes each part with a source that `source_listing` lacks and that no part of `table` has.
+
+    If another file may replace a deleted source, the part stays, and the next refresh must ask.
+    """
     is_restorable = earlier.exists and earlier.list_scanned_user_files() <= listing.files - listing.archived_files
     if table.exists and not table.drops_missing_files:
         earlier = replace(earlier, drops_missing_files=False)
     if not is_restorable:
         return {Outcome(table, False)}
-    promotions = predict_promote(earlier, Listing(source_listing.files & earlier.base_files), None)
-    return {outcome for outcome in promotions if outcome.is_success}
+    known_files = source_listing.files.union(*(part.sources for part in table.parts))
+    parts = frozenset(part for part in earlier.parts if select_listed_files(part.sources) - known_files)
+    keys = {file.key for file in source_listing.files}
+    # The model lacks the bounds of parts, so any listed file may overlap.
+    ambiguous_parts = [part for part in parts if keys and {file.key for file in part.sources} - {None} - keys]
+    outcomes = set()
+    for kept_parts in list_subsets(ambiguous_parts):
+        restored = replace(earlier, drops_missing_files=earlier.drops_missing_files and not kept_parts)
+        outcomes.add(Outcome(promote_parts(restored, parts - kept_parts), True))
+    return outcomes

@@ -12,11 +12,11 @@ A table without any partition, date or timestamp column needed `--accept` for ev
 order it still asks: any column could be a batch number, which a redelivery changes.
 
 **Cost.** An unsorted table without a date directory needs a decision for each day after a `DELETE`, if a column such as an expiry overlaps between days. An unsorted table with
-one asks for each further file of a day that has lost a row. A promotion reads the footers of the sources with equal row counts, and files that are split at a fixed row count
+one asks for each further file of a day that has lost a row. A promotion reads the footers of the sources with equal row counts, and unsorted files that are split at a fixed row count
 may need its confirmation.
 
 **Still open.** Two deliveries with different row counts have the same metadata as the files of two exchanges. Asking about every overlap would make nearly every promotion need
-confirmation, which then protects nothing. Likewise, if a load time is the only date or timestamp, a redelivery in `day=1/` looks like the next day in `exchange=1/`.
+confirmation, which then protects nothing. Likewise, if a load time is the only date or timestamp, a redelivery in `batch=1/` looks like the next day in `exchange=1/`.
 And a moved file with a new ETag that stores no date or timestamp looks like the next day's file of the same size, as bars of a fixed set of symbols may be. Size alone was
 rejected, because each night would then need a decision. A hash of each footer would tell them apart, but needs a new format of the manifests.
 

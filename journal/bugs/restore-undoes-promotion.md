@@ -7,7 +7,7 @@
 
 **Cause.** The restore probed only the files that queries read. It so committed a state that the store contradicted, and the refresh read that as a change by the vendor.
 
-**Fix.** The restore lists the sources, promotes each part with a deleted or overwritten one, and says so. A table of an earlier format is converted for that.
+**Fix.** The restore lists the sources, promotes each part with a deleted or overwritten one, and says so. That was [too much](restore-made-doubled-rows-permanent.md) at first. A table of an earlier format is converted for that.
 A restore also counts as a listing now, so a slower refresh lists again instead of undoing it (OPR8).
 
 **Cost.** A restore of a sorted table reads its state and lists its sources. A file at an overwritten key needs `--accept` or `--retire` at the next refresh.

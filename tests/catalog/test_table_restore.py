@@ -73,6 +73,45 @@ def test_restore_promotes_the_parts_whose_sources_are_gone(table, change):
     assert "promoted 1 part with 1 deleted or overwritten source" in stderr and "day=1/a.parquet" in stderr
 
 
+@pytest.mark.parametrize("is_refreshed", [False, True])
+@pytest.mark.parametrize("keeps_rows", [False, True])
+def test_restore_leaves_both_choices_if_a_deleted_source_may_have_been_reissued(table, is_refreshed, keeps_rows):
+    table.put_file("day=1/v1.parquet", id=[1])
+    table.add_files("--missing-files", "drop")
+    table.optimize_files()
+    table.put_file("day=1/v2.parquet", id=[2, 3])
+    if is_refreshed:
+        table.refresh_files()
+    table.delete_file("day=1/v1.parquet")
+    number = int(table.promote_parts().stdout)
+
+    stderr = restore_table(table.cloud, number - 1).stderr
+
+    assert "v2.parquet` may repeat" in stderr and "no longer stores `--missing-files drop`" in stderr
+    table.assert_refresh_fails("are missing")
+    if keeps_rows:
+        table.promote_parts()
+        table.refresh_files("--accept", f"{table.url}/day=1/")
+    else:
+        table.refresh_files("--missing-files", "drop")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1"] * keeps_rows + ["2", "3"]
+
+
+@pytest.mark.parametrize("change", ["deleted", "overwritten"])
+def test_restore_leaves_a_pending_change_of_a_source_to_the_refresh(table, change):
+    for name, value in [("day=1/v1", 1), ("day=1/v2", 2), ("day=2/v1", 3)]:
+        table.put_file(f"{name}.parquet", id=[value])
+    table.add_files("--missing-files", "drop")
+    number = int(table.optimize_files().stdout)
+    table.delete_file("day=1/v1.parquet")
+    if change == "overwritten":
+        table.put_file("day=1/v1.parquet", id=[7])
+    table.run_sql("DELETE FROM t WHERE day = 2")
+    restore_table(table.cloud, number)
+    table.refresh_files()
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["2", "3"] + ["7"] * (change == "overwritten")
+
+
 def test_restore_keeps_a_part_whose_sources_exist(table):
     table.put_file("day=1/a.parquet", id=[1])
     table.add_files()

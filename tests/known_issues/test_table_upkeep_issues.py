@@ -32,12 +32,12 @@ def test_promotion_refuses_two_deliveries_with_different_row_counts(cloud):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next day in `exchange=1/` looks the same")
-def test_redelivery_is_refused_if_a_load_time_is_the_only_date_or_timestamp(cloud):
+def test_redelivery_is_refused_if_only_a_load_time_is_known_to_be_a_time(cloud):
     table = Table(cloud)
-    table.put_file("day=1/a.parquet", id=[1], loaded_at=[datetime(2026, 1, 2)])
+    table.put_file("batch=1/a.parquet", id=[1], loaded_at=[datetime(2026, 1, 2)])
     table.add_files()
     table.run_sql("DELETE FROM t")
-    table.put_file("day=1/b.parquet", id=[1], loaded_at=[datetime(2026, 1, 3)])
+    table.put_file("batch=1/b.parquet", id=[1], loaded_at=[datetime(2026, 1, 3)])
     assert table.add_files(check=False).returncode == 1
 
 

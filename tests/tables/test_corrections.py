@@ -208,3 +208,78 @@ def test_promotion_of_two_deliveries_needs_confirmation(table):
     process = table.promote_parts("--all", check=False)
     assert process.returncode == 1 and f"files `{table.prefix}/{DAY}/a`, `{table.prefix}/{DAY}/b` may" in process.stderr
     assert "promoted 1 part" in table.promote_parts("--all", *name_files(table, "--accept", f"{DAY}/b")).stderr
+
+
+def test_promotion_takes_one_delivery_that_was_split_at_a_row_count(table):
+    rows = [(symbol, datetime(2026, 1, 5, 9, minute)) for symbol in "ABC" for minute in range(5)]
+    for index in range(0, len(rows), 3):
+        symbols, times = zip(*rows[index : index + 3], strict=True)
+        table.put_file(f"{DAY}/{index}", symbol=list(symbols), ts=list(times))
+    table.add_files()
+    table.optimize_files("--partition-by", "date", "--sort-by", "symbol,ts")
+    assert "promoted 1 part" in table.promote_parts("--all").stderr
+
+
+@pytest.mark.parametrize("directory", ["date=2026010{}", "year=2026/month=1/day={}", "tradeDay={}"])
+def test_load_time_does_not_hide_the_files_of_a_day_in_integer_directories(table, directory):
+    def put_delivery(day, name, row_id, load_day):
+        table.put_file(f"{directory.format(day)}/{name}", id=[row_id], loaded_at=[datetime(2026, 1, load_day)])
+
+    put_delivery(5, "exchange=X/a", 1, 6)
+    put_delivery(5, "exchange=Y/a", 2, 6)
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    put_delivery(6, "exchange=X/a", 3, 7)
+    table.refresh_files()
+    put_delivery(5, "exchange=X/b", 4, 9)
+    table.assert_refresh_fails("X/b` may repeat rows")
+    accept = name_files(table, "--accept", f"{directory.format(5)}/exchange=X/b")
+    table.assert_refresh_fails("Y/a` may belong", "t", *accept)
+
+
+def test_load_time_does_not_hide_epoch_times_in_a_sort_column(table):
+    def put_delivery(name, day, load_day):
+        times = [1_767_225_600 + 86_400 * day + second for second in range(2)]
+        table.put_file(name, symbol=[1, 2], ts=times, loaded_at=[datetime(2026, 1, load_day)] * 2)
+
+    put_delivery("a", 5, 6)
+    table.add_files()
+    table.optimize_files("--sort-by", "symbol,ts")
+    table.promote_parts("--all")
+    put_delivery("b", 6, 7)
+    table.refresh_files()
+    put_delivery("c", 5, 9)
+    table.assert_refresh_fails("c` may repeat rows")
+
+
+@pytest.mark.parametrize("keeps_etag", [False, True])
+def test_skipped_copy_in_another_partition_needs_a_decision_when_its_original_is_deleted(table, keeps_etag):
+    original, copy = f"{DAY}/exchange=NYS/a", f"{DAY}/exchange=NYSE/a"
+    put_rows(table, original, [1, 2])
+    put_rows(table, f"{DAY}/exchange=ARCA/a", [3])
+    table.add_files()
+    put_rows(table, copy, [1, 2])
+    if not keeps_etag:
+        body = table.client.get_object(Bucket=table.cloud.bucket, Key=f"{table.prefix}/{copy}")["Body"].read()
+        upload_in_parts(table, f"{table.prefix}/{copy}", body)
+    table.refresh_files(*name_files(table, "--retire", copy))
+    table.delete_file(original)
+    table.assert_refresh_fails("NYSE/a` may belong")
+    table.refresh_files(*name_files(table, "--accept", copy))
+    assert read_ids(table) == [1, 2, 3]
+
+
+def test_file_with_deleted_rows_that_returns_beside_its_promoted_correction_needs_a_decision(table):
+    put_rows(table, f"{DAY}/v1", [1, 2])
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 2")
+    put_rows(table, f"{DAY}/v2", [3, 4])
+    table.refresh_files(*name_files(table, "--accept", f"{DAY}/v2"))
+    table.delete_file(f"{DAY}/v1")
+    table.refresh_files()
+    promote_all(table)
+    put_rows(table, f"{DAY}/v1", [1, 2])
+    table.assert_refresh_fails("v1` may repeat rows")
+    table.refresh_files(*name_files(table, "--retire", f"{DAY}/v1"))
+    table.refresh_files()
+    assert read_ids(table) == [3, 4]

@@ -169,8 +169,8 @@ pub enum CatalogError {
 
     #[error(
         "the files {} may be several deliveries of the same rows, since they have equal row counts and overlapping \
-         ranges; delete the outdated ones and run `coldq table refresh` and `coldq table optimize`, or confirm that all \
-         are needed with `--accept KEY`. A KEY that ends in `/` names a directory",
+         ranges; confirm that all are needed with `--accept KEY`, or delete any outdated ones and run `coldq table refresh` \
+         and `coldq table optimize`. A KEY that ends in `/` names a directory",
         format_all_keys(.0)
     )]
     RepeatedDeliveries(Vec<String>),

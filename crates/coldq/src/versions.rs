@@ -63,15 +63,10 @@ pub async fn run_version_command(catalog: &Catalog, command: VersionCommand) -> 
         }
         VersionCommand::Restore { name, dataset_version } => {
             let restoration = catalog.restore_table(&name, dataset_version).await;
-            let Restoration { version_number, promoted_part_count, missing_keys } =
-                restoration.with_context(|| format!("cannot restore table `{name}`"))?;
+            let restoration = restoration.with_context(|| format!("cannot restore table `{name}`"))?;
             print_message(&format!("restored table `{name}` from dataset version {dataset_version}"));
-            if let Some(key) = missing_keys.first() {
-                let parts = format_count(promoted_part_count as u64, "part");
-                let files = format_count(missing_keys.len() as u64, "deleted or overwritten source");
-                print_message(&format!("promoted {parts} with {files}, such as `{key}`"));
-            }
-            print_version(version_number);
+            print_orphaned_parts(&restoration);
+            print_version(restoration.version_number);
         }
         VersionCommand::Recover { kept_id: None } => {
             for version in catalog.list_histories().await? {
@@ -86,6 +81,25 @@ pub async fn run_version_command(catalog: &Catalog, command: VersionCommand) -> 
         }
     }
     Ok(())
+}
+
+fn print_orphaned_parts(restoration: &Restoration) {
+    if let Some(key) = restoration.missing_keys.first() {
+        let parts = format_count(restoration.promoted_part_count as u64, "part");
+        let files = format_count(restoration.missing_keys.len() as u64, "deleted or overwritten source");
+        print_message(&format!("promoted {parts} with {files}, such as `{key}`"));
+    }
+    if let Some((key, related_key)) = restoration.undecided_keys.first().zip(restoration.related_keys.first()) {
+        let files = format_count(restoration.undecided_keys.len() as u64, "deleted source");
+        print_message(&format!(
+            "warning: the table has the rows of {files}, such as `{key}`, which files such as `{related_key}` may \
+             repeat; keep those rows with `coldq table promote`, or remove them with `coldq table refresh` and \
+             `--missing-files drop`"
+        ));
+    }
+    if restoration.has_withdrawn_choice {
+        print_message("warning: the table no longer stores `--missing-files drop`; `coldq table add` stores it again");
+    }
 }
 
 /// Returns the statement of the versions that a command other than `query` commits.

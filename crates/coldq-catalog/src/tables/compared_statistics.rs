@@ -25,7 +25,7 @@ fn describe_file(key: &str, index: &FileIndex, columns: &[TableColumn]) -> Resul
 
 impl Catalog {
     /// Reads the footers of `objects`, and describes those that are Parquet files with rows.
-    async fn read_statistics(
+    pub(crate) async fn read_statistics(
         &self,
         bucket: &str,
         objects: Vec<&ObjectSummary>,

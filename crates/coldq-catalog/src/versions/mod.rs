@@ -8,6 +8,7 @@ mod latest_version;
 mod markers;
 mod named_files;
 mod numbered_versions;
+mod orphaned_parts;
 pub(crate) mod private_version;
 mod recovery;
 pub(crate) mod restore;

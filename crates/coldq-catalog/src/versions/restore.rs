@@ -2,8 +2,6 @@
 //!
 //! Invariant: the restored version is unexpired in the version that the commit extends. Expiry is a commit too, so
 //! garbage collection either sees the restored table, or makes the restore fail.
-//!
-//! Invariant: each part of the restored table has its sources. A refresh would drop any other, and its rows with it.
 
 use std::sync::Arc;
 
@@ -12,8 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::{
-    Catalog, CatalogError, DataFile, DatasetVersion, Granularity, IndexedFile, Part, PartSelection, Result,
-    TableRecord, TableState, locate_file,
+    Catalog, CatalogError, DataFile, DatasetVersion, Granularity, Result, TableRecord, TableState, locate_file,
 };
 
 const CONCURRENT_PROBE_COUNT: usize = 128;
@@ -25,6 +22,11 @@ pub struct Restoration {
     pub promoted_part_count: usize,
     /// The deleted or overwritten sources of those parts.
     pub missing_keys: Vec<String>,
+    /// The deleted sources of the parts that stay unpromoted because `related_keys` may repeat their rows.
+    pub undecided_keys: Vec<String>,
+    pub related_keys: Vec<String>,
+    /// True if the table no longer stores `--missing-files drop`, because of `undecided_keys`.
+    pub has_withdrawn_choice: bool,
 }
 
 impl Catalog {
@@ -70,40 +72,18 @@ impl Catalog {
         Ok(Arc::new(record))
     }
 
-    /// Returns `table` with each part promoted that has a deleted or overwritten source.
-    async fn promote_orphaned_parts(&self, table: Arc<TableRecord>) -> Result<(Arc<TableRecord>, Restoration)> {
-        if table.settings.state_names.is_empty() {
-            return Ok((table, Restoration::default()));
-        }
-        let mut record = TableRecord::clone(&table);
-        let mut state = self.load_files(&record, &[]).await?.load_state().await?;
-        let sources = state.parts.iter().flat_map(|part| &part.sources).filter(|indexed| !indexed.file.is_written());
-        let keys = sources.clone().map(|indexed| &indexed.file.key).collect();
-        let objects = self.list_enclosing_objects(&record.url.bucket, keys).await?;
-        let is_missing = |IndexedFile { file, .. }: &IndexedFile| {
-            !file.is_written() && objects.get(&file.key).is_none_or(|object| object.etag != file.etag)
-        };
-        let part_indices =
-            state.parts.iter().positions(|part: &Part| part.sources.iter().any(is_missing)).collect_vec();
-        if part_indices.is_empty() {
-            return Ok((table, Restoration::default()));
-        }
-        let missing_keys =
-            sources.filter(|indexed| is_missing(indexed)).map(|indexed| indexed.file.key.clone()).sorted().collect();
-        let column_indices = state.list_promotion_columns(&PartSelection::All);
-        state.promote_parts(&part_indices, &self.load_files(&record, &column_indices).await?.index_statistics())?;
-        record.settings.state_names = self.store_state(&state, &record.settings.state_names).await?;
-        Ok((Arc::new(record), Restoration { version_number: 0, promoted_part_count: part_indices.len(), missing_keys }))
-    }
-
-    /// Returns the record that restores `table`.
-    async fn prepare_table(&self, table: &Arc<TableRecord>) -> Result<(Arc<TableRecord>, Restoration)> {
+    /// Returns the record that restores `table`. `current` is the table in the latest version.
+    async fn prepare_table(
+        &self,
+        table: &Arc<TableRecord>,
+        current: Option<&Arc<TableRecord>>,
+    ) -> Result<(Arc<TableRecord>, Restoration)> {
         if table.snapshot.is_some() {
             return Ok((self.pin_scan_list(table).await?, Restoration::default()));
         }
         // A conversion recognizes the table's history by its manifests, which pinning may change.
         let table = Arc::new(self.convert_table(table).await?.into_owned());
-        self.promote_orphaned_parts(self.pin_scan_list(&table).await?).await
+        self.protect_orphaned_parts(self.pin_scan_list(&table).await?, current).await
     }
 
     /// Commits a version in which table `name` has the rows that it had in version `number`. It writes no data.
@@ -120,7 +100,7 @@ impl Catalog {
         }
         let (name, table) =
             source.tables.iter().find(|(other, _)| other.eq_ignore_ascii_case(name)).ok_or_else(not_found)?;
-        let table = Box::pin(self.prepare_table(table)).await;
+        let table = Box::pin(self.prepare_table(table, base.find_table(name))).await;
         if table.is_err() {
             // If the version has expired meanwhile, that is the cause.
             self.load_version(Some(number)).await?;

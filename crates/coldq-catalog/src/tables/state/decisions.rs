@@ -3,7 +3,7 @@
 //! 1. A new file that has the key or the ETag of a remembered file, or overlaps one. It may repeat or replace its rows.
 //! 2. A retired file whose rows the table may lack, if the user accepts its directory or a file of its day. It may be an
 //!    unchanged file of the new delivery, or be superseded.
-//! 3. Such a file that overlaps a base file that disappears. It may now be the only copy of those rows.
+//! 3. Such a file that overlaps a base file that disappears, or is its copy. It may now be the only copy of those rows.
 
 use std::collections::{HashMap, HashSet};
 
@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::overlap::{ColumnRange, ComparedFiles, OverlapRule};
 use super::remembered_files::Retirement;
 use super::{FileStatistics, TableState, iterate_keys};
-use crate::{CatalogError, Containers, DataFile, Result, TableOrder, TableSettings};
+use crate::{CatalogError, Containers, DataFile, Result, TableColumn, TableOrder, TableSettings};
 
 /// A listed and retired file whose rows the table may lack.
 pub(super) struct SkippedFile<'a> {
@@ -30,6 +30,8 @@ pub(super) struct SkippedFile<'a> {
 pub(crate) struct PendingDecisions<'a> {
     /// The new files that `--accept` does not name, and that replace no moved file.
     pub(super) unconfirmed_keys: HashSet<&'a str>,
+    /// The files that `--accept` does not name, and that have the bytes of one that an earlier listing lacked.
+    pub(super) returned_keys: HashSet<&'a str>,
     pub(super) accepted_keys: HashSet<&'a str>,
     /// The base files with rows that neither move nor are overwritten by another base file.
     pub(super) removed_keys: Vec<String>,
@@ -54,7 +56,8 @@ impl<'a> PendingDecisions<'a> {
     }
 
     pub fn needs_next_statistics(&self, next: &TableState) -> bool {
-        let has_new_files = !self.unconfirmed_keys.is_empty() || !self.accepted_keys.is_empty();
+        let has_new_files =
+            [&self.unconfirmed_keys, &self.returned_keys, &self.accepted_keys].iter().any(|keys| !keys.is_empty());
         has_new_files && !next.remembered_files.is_empty()
     }
 
@@ -79,7 +82,20 @@ impl<'a> PendingDecisions<'a> {
         let accepted_keys;
         if self.needs_next_statistics(next) {
             let find_repetitions = |keys| next.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
-            let (files, retired_keys) = find_repetitions(&self.unconfirmed_keys)?;
+            let (mut files, mut retired_keys) = find_repetitions(&self.unconfirmed_keys)?;
+            let retired_state;
+            if !self.returned_keys.is_empty() {
+                // Its bitmap keeps out its own deleted rows, but other rows may have been promoted in its absence.
+                retired_state = next.keep_retired_files();
+                let (returned_files, keys) = retired_state.find_repetitions(
+                    previous,
+                    &self.returned_keys,
+                    &row_rule,
+                    &statistics.next_scan_list,
+                )?;
+                files.extend(returned_files);
+                retired_keys = retired_keys.into_iter().chain(keys).sorted().dedup().collect();
+            }
             if !files.is_empty() {
                 let old_keys: HashSet<&String> = previous.iterate_listed_files().map(|file| &file.key).collect();
                 let overwritten_keys = files.iter().map(|file| &file.key).filter(|key| old_keys.contains(key));
@@ -99,8 +115,9 @@ impl<'a> PendingDecisions<'a> {
         }
 
         let find_related = |rule, files| self.find_skipped_files(next, rule, files, &statistics.ignored_files);
+        let copies = self.find_skipped_copies(previous, &columns, statistics)?;
         let (confirmed_files, unconfirmed_files): (Vec<_>, Vec<_>) =
-            find_related(&row_rule, &removed_files)?.into_iter().partition(|file| file.is_confirmed);
+            find_related(&row_rule, &removed_files)?.into_iter().chain(copies).partition(|file| file.is_confirmed);
         let named_files = self.skipped_files.values().filter(|file| file.is_in_accepted_directory);
         let files = find_related(&day_rule, &accepted_files)?.into_iter().chain(named_files).chain(unconfirmed_files);
         let undecided_keys = list_keys(files.filter(|file| !file.is_confirmed));
@@ -110,6 +127,34 @@ impl<'a> PendingDecisions<'a> {
             return Err(CatalogError::RetirementRemovesRows(list_keys(confirmed_files.into_iter())));
         }
         self.forget_absent_files(next, &day_rule, &accepted_files, settings.has_deletions)
+    }
+
+    /// Returns the files that `--retire` has named and that look like the copy of a removed file, in any partition.
+    fn find_skipped_copies(
+        &self,
+        previous: &TableState,
+        columns: &[TableColumn],
+        statistics: &RefreshStatistics,
+    ) -> Result<Vec<&SkippedFile<'a>>> {
+        let removed_keys: HashSet<_> = self.removed_keys.iter().collect();
+        let removed_files = previous.iterate_listed_files().filter(|file| removed_keys.contains(&file.key));
+        let (files_by_size, mut copies) = (removed_files.into_group_map_by(|file| file.size), Vec::new());
+        for skipped in self.skipped_files.values().filter(|file| file.is_ignored) {
+            let ObjectSummary { key, etag, size, .. } = skipped.object;
+            let Some(files) = files_by_size.get(size) else { continue };
+            if files.iter().any(|file| file.etag == *etag) {
+                copies.push(skipped);
+            } else if statistics.ignored_files.indices.contains_key(key) {
+                let ranges = statistics.ignored_files.compute_column_ranges([key.as_str()].into_iter(), |_| true)?;
+                let Some(rule) = OverlapRule::for_copies(columns, &ranges) else { continue };
+                let keys = files.iter().map(|file| file.key.clone()).collect_vec();
+                let files = previous.describe_base_files(&keys, &statistics.previous_scan_list)?;
+                if !rule.find_overlap(&[key], &ranges, &files)?.file_indices.is_empty() {
+                    copies.push(skipped);
+                }
+            }
+        }
+        Ok(copies)
     }
 
     /// Returns the skipped files that overlap one of `files`.
@@ -192,6 +237,16 @@ impl TableState {
         orders.next_back().cloned().unwrap_or_default()
     }
 
+    /// Returns this state without the remembered files other than those that a promotion or a `DELETE` has retired.
+    fn keep_retired_files(&self) -> Self {
+        let mut state = self.clone();
+        state.remembered_files.retain_mut(|group| {
+            group.files.retain(|file| file.is_retired);
+            !group.is_ignored
+        });
+        state
+    }
+
     /// Returns the base files with one of `keys` that have rows, and either the key or the ETag of a remembered file, or
     /// overlap one, or look like its copy. Also returns the keys of those remembered files.
     fn find_repetitions(
@@ -246,7 +301,11 @@ impl TableState {
     }
 
     /// `statistics` describes the scan list, so a source of a part gets the bounds of the whole part.
-    fn describe_base_files<'a>(&self, keys: &'a [String], statistics: &'a FileStatistics) -> Result<ComparedFiles<'a>> {
+    pub(super) fn describe_base_files<'a>(
+        &self,
+        keys: &'a [String],
+        statistics: &'a FileStatistics,
+    ) -> Result<ComparedFiles<'a>> {
         let (part_indices, mut part_containers) = (self.index_parts_by_source(), HashMap::new());
         for index in keys.iter().filter_map(|key| part_indices.get(key.as_str())).unique() {
             let files = statistics.select_files(iterate_keys(&self.parts[*index].files))?;
@@ -256,7 +315,8 @@ impl TableState {
             Some(index) => Ok(part_containers[index].clone()),
             None => statistics.containers.take_containers(&[statistics.indices[key]]),
         };
-        let containers: Vec<_> = keys.iter().map(describe_file).try_collect()?;
+        let mut containers: Vec<_> = keys.iter().map(describe_file).try_collect()?;
+        containers.push(Containers::create_empty(statistics.columns.iter().map(|column| &column.data_type)));
         Ok(ComparedFiles {
             keys: keys.iter().map(String::as_str).collect(),
             columns: &statistics.columns,

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Scalar};
+use arrow::array::{Array, ArrayRef, AsArray, Scalar, make_comparator};
 use arrow::compute::kernels::cmp::{lt, lt_eq};
-use arrow::compute::or_kleene;
-use arrow::datatypes::{DataType, Date32Type};
+use arrow::compute::{SortOptions, or_kleene};
+use arrow::datatypes::{DataType, Date32Type, Int64Type};
 use bytes::Bytes;
 use itertools::Itertools;
 
@@ -14,6 +14,12 @@ use super::promotion::convert_to_partition_values;
 use super::remembered_files::list_directory_values;
 use crate::columns::conversion::cast_or_null;
 use crate::{ColumnStatistics, Containers, Result, TableColumn, TableOrder, decode_arrays, encode_arrays};
+
+/// The last words of the names of partition columns that have a day, or else a year or a month, in any type.
+const DAY_WORDS: [&str; 7] = ["date", "day", "d", "dt", "ds", "ymd", "yyyymmdd"];
+const YEAR_OR_MONTH_WORDS: [&str; 4] = ["year", "month", "y", "m"];
+/// September 2001 in seconds. A time in any smaller unit is greater.
+const MIN_EPOCH_TIME: i64 = 1_000_000_000;
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct ColumnRange {
@@ -72,6 +78,23 @@ impl TableColumn {
         names.iter().any(|name| name.eq_ignore_ascii_case(&self.name))
     }
 
+    /// Returns true if the column partitions the table, and one of `words` ends its name, as in `trade_day` or `tradeDay`.
+    fn is_calendar_partition(&self, words: &[&str], order: &TableOrder) -> bool {
+        let last_word = self.name.rsplit('_').next().unwrap_or_default();
+        let capitalized_word = last_word.rfind(char::is_uppercase).filter(|&index| index + 1 < last_word.len());
+        let endings = [last_word, &last_word[capitalized_word.unwrap_or(0)..]];
+        (self.is_partition || self.is_named_in(&order.partition_columns))
+            && words.iter().cartesian_product(endings).any(|(word, ending)| word.eq_ignore_ascii_case(ending))
+    }
+
+    fn has_days(&self, order: &TableOrder) -> bool {
+        is_date_or_timestamp(&self.data_type) || self.is_calendar_partition(&DAY_WORDS, order)
+    }
+
+    fn may_have_epoch_times(&self, order: &TableOrder) -> bool {
+        matches!(self.data_type, DataType::Int64 | DataType::UInt64) && self.is_named_in(&order.sort_columns)
+    }
+
     fn is_leading_sort_column(&self, order: &TableOrder) -> bool {
         order.sort_columns.first().is_some_and(|name| name.eq_ignore_ascii_case(&self.name))
     }
@@ -82,6 +105,7 @@ impl TableColumn {
             || is_date_or_timestamp(&self.data_type)
             || self.is_named_in(&order.partition_columns)
             || self.is_leading_sort_column(order)
+            || self.may_have_epoch_times(order)
     }
 
     /// Returns true if the sources of a part with `order` are compared in this column.
@@ -103,6 +127,21 @@ impl FileStatistics {
         let keys = keys.collect_vec();
         let containers = self.containers.take_containers(&keys.iter().map(|&key| self.indices[key]).collect_vec())?;
         Ok(ComparedFiles { keys, columns: &self.columns, containers })
+    }
+
+    /// Returns true if in a sort column of `order`, the values of one of the files with `keys` end where those of the other
+    /// start, and the two have more than that one value. A writer that splits sorted rows at a row count gives such files.
+    pub(super) fn are_consecutive_files(&self, keys: [&str; 2], order: &TableOrder) -> bool {
+        let [Some(&left), Some(&right)] = keys.map(|key| self.indices.get(key)) else { return false };
+        let (left, right) = (left as usize, right as usize);
+        let columns = self.columns.iter().zip(&self.containers.columns);
+        columns.filter(|(column, _)| column.is_named_in(&order.sort_columns)).any(|(_, statistics)| {
+            let ColumnStatistics { minimums, maximums, .. } = statistics;
+            let has_bounds = [left, right].iter().all(|&index| minimums.is_valid(index) && maximums.is_valid(index));
+            has_bounds
+                && make_comparator(maximums, minimums, SortOptions::default())
+                    .is_ok_and(|compare| compare(left, right).is_le() != compare(right, left).is_le())
+        })
     }
 
     /// Returns the known ranges of the files with `keys`, which are those of a part with `order`.
@@ -133,6 +172,11 @@ impl FileStatistics {
 }
 
 impl ColumnRange {
+    fn has_epoch_times(&self) -> Result<bool> {
+        let minimum = cast_or_null(&decode_arrays(&self.bounds)?[0], &DataType::Int64)?;
+        Ok(minimum.as_primitive::<Int64Type>().iter().flatten().any(|value| value >= MIN_EPOCH_TIME))
+    }
+
     /// Returns for each container in `statistics` true if none of its non-null values is in this range.
     fn find_disjoint_containers(&self, statistics: &ColumnStatistics, compares_dates: bool) -> Result<Vec<bool>> {
         let (bounds, new_type) = (decode_arrays(&self.bounds)?, statistics.minimums.data_type());
@@ -184,8 +228,10 @@ impl<'a> OverlapRule<'a> {
                 || is_date_or_timestamp(&column.data_type) && column.is_named_in(&order.sort_columns)
         };
         let (mut required_columns, mut alternative_columns): (Vec<_>, Vec<_>) = columns.iter().partition(is_required);
-        let has_required_time = required_columns.iter().any(|column| is_date_or_timestamp(&column.data_type));
-        alternative_columns.retain(|column| !has_required_time && is_date_or_timestamp(&column.data_type));
+        let has_required_time = required_columns.iter().any(|column| column.has_days(order));
+        let is_compared = !has_required_time && alternative_columns.iter().any(|column| column.has_days(order));
+        alternative_columns
+            .retain(|column| is_compared && (column.has_days(order) || column.may_have_epoch_times(order)));
         if required_columns.is_empty() && alternative_columns.is_empty() {
             required_columns.extend(columns.iter().filter(|column| column.is_leading_sort_column(order)));
         }
@@ -195,9 +241,10 @@ impl<'a> OverlapRule<'a> {
     /// For files that may have rows of the same day, at any time of it and in any other partition, such as an exchange.
     pub fn for_days(columns: &'a [TableColumn], order: &TableOrder) -> Self {
         let mut rule = Self { compares_dates: true, ..Self::for_rows(columns, order) };
-        let has_time = |column: &&TableColumn| is_date_or_timestamp(&column.data_type);
+        let has_time = |column: &&TableColumn| column.has_days(order);
         if rule.required_columns.iter().chain(&rule.alternative_columns).any(has_time) {
-            rule.required_columns.retain(has_time);
+            rule.required_columns
+                .retain(|column| has_time(column) || column.is_calendar_partition(&YEAR_OR_MONTH_WORDS, order));
         }
         rule
     }
@@ -237,6 +284,10 @@ impl<'a> OverlapRule<'a> {
         // Each is `None` until a column has values on both sides.
         let mut has_overlap = vec![None; files.keys.len()];
         for (range, statistics) in self.alternative_columns.iter().filter_map(find_both) {
+            // A small integer, such as the number of a symbol, overlaps on every day.
+            if statistics.minimums.data_type().is_integer() && !range.has_epoch_times()? {
+                continue;
+            }
             let is_disjoint = range.find_disjoint_containers(statistics, self.compares_dates)?;
             let has_values = |index: usize| {
                 statistics.null_counts.is_null(index)

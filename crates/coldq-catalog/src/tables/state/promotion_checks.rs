@@ -1,13 +1,13 @@
 //! Compares the parts of a promotion with the store. Afterwards the user may delete their sources.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use itertools::Itertools;
 
 use super::named_files::NamedFiles;
 use super::overlap::OverlapRule;
-use super::{FileStatistics, PartSelection, TableState};
+use super::{FileStatistics, PartSelection, TableState, iterate_keys};
 use crate::listing::key_matcher::{KeyMatcher, has_parquet_extension};
 use crate::{CatalogError, DataFile, IndexedFile, Result, TableOrder};
 
@@ -72,8 +72,8 @@ impl TableState {
                     false => Vec::new(),
                 };
                 let indices = rule.find_overlap(&[key], &ranges, &readable_files)?.file_indices;
-                let other_keys =
-                    indices.into_iter().map(|index| readable_files.keys[index]).filter(|other| *other != key);
+                let other_keys = (indices.into_iter().map(|index| readable_files.keys[index]))
+                    .filter(|other| *other != key && !statistics.are_consecutive_files([key, other], order));
                 repeated_keys.extend(other_keys.flat_map(|other| [key, other]));
             }
         }
@@ -81,6 +81,59 @@ impl TableState {
             return Ok(());
         }
         Err(CatalogError::RepeatedDeliveries(repeated_keys.into_iter().sorted().map(str::to_owned).collect()))
+    }
+
+    /// Returns the `objects` of `url` that no refresh has seen, and that have the directory or the ETag of one of
+    /// `deleted_sources`.
+    pub(crate) fn list_related_new_objects<'a>(
+        &self,
+        url: &ObjectLocation,
+        deleted_sources: &HashMap<usize, Vec<&DataFile>>,
+        objects: &'a HashMap<String, ObjectSummary>,
+    ) -> Vec<&'a ObjectSummary> {
+        let sources = deleted_sources.values().flatten().copied().collect_vec();
+        let matcher = KeyMatcher::new(url, sources.first().map(|file| file.key.as_str()));
+        let retired_files = self.iterate_remembered_files().filter(|file| file.is_retired);
+        let known_versions: HashSet<_> = (retired_files.map(|file| file.get_version()))
+            .chain(self.iterate_listed_files().map(DataFile::get_version))
+            .collect();
+        let new_objects = objects.values().filter(|ObjectSummary { key, etag, .. }| {
+            matcher.is_candidate(key) && has_parquet_extension(key) && !known_versions.contains(&(key, etag))
+        });
+        list_related_keys(&sources, new_objects).iter().map(|key| &objects[key]).collect()
+    }
+
+    /// `deleted_sources` has files by the index of their part. Returns for each such index the keys of the existing files
+    /// that may have their rows. `statistics` describes the scan list, and `new_statistics` files that no refresh has seen.
+    pub(crate) fn find_replacements(
+        &self,
+        deleted_sources: &HashMap<usize, Vec<&DataFile>>,
+        objects: &HashMap<String, ObjectSummary>,
+        statistics: &FileStatistics,
+        new_statistics: &FileStatistics,
+    ) -> Result<BTreeMap<usize, Vec<String>>> {
+        let base_files = self.iterate_listed_files().filter(|file| file.row_count > 0);
+        let base_keys = base_files.map(|file| file.key.clone()).filter(|key| objects.contains_key(key)).collect_vec();
+        let new_keys = new_statistics.indices.keys();
+        let keys_by_etag = base_keys.iter().chain(new_keys.clone()).into_group_map_by(|key| &objects[*key].etag);
+        let candidates = [
+            self.describe_base_files(&base_keys, statistics)?,
+            new_statistics.select_files(new_keys.map(String::as_str))?,
+        ];
+        let mut replacements = BTreeMap::new();
+        for (&index, sources) in deleted_sources {
+            let (part, keys) = (&self.parts[index], sources.iter().map(|file| file.key.as_str()).collect_vec());
+            let rule = OverlapRule::for_rows(&self.columns, &part.order);
+            let ranges = statistics.compute_ranges(iterate_keys(&part.files), &part.order)?;
+            let copy_keys = sources.iter().filter_map(|file| keys_by_etag.get(&file.etag)).flatten();
+            let mut related_keys = copy_keys.map(|&key| key.clone()).collect_vec();
+            for files in &candidates {
+                let indices = rule.find_overlap(&keys, &ranges, files)?.file_indices;
+                related_keys.extend(indices.into_iter().map(|index| files.keys[index].to_owned()));
+            }
+            replacements.insert(index, related_keys.into_iter().sorted().dedup().collect());
+        }
+        Ok(replacements)
     }
 
     /// Fails if a file of the parts at `part_indices` is unreadable, or if the user selected them and a directory of their

@@ -103,6 +103,10 @@ impl TableState {
                 && retire_match != Some(NameMatch::Key)
                 && let Some(absent_file) = absent_files.match_object(object)
             {
+                let (old_key, old_etag) = absent_file.version;
+                if accept_match.is_none() && base_files.get(old_key).is_none_or(|old| old.file.etag != old_etag) {
+                    decisions.returned_keys.insert(key);
+                }
                 bitmaps.extend(absent_file.deleted_rows.map(|bitmap| (key, bitmap.clone())));
                 new_objects.push(object);
             } else if retire_match.min(accept_match) == Some(NameMatch::Key) {

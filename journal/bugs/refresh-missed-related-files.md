@@ -1,0 +1,20 @@
+# A refresh missed related files, and a promotion saw false ones
+
+**Found by** the model that tested the fixes of refresh and restore.
+
+| ID | Symptom | Cause | Fix |
+|---|---|---|---|
+| FXC1 | In `date=20260105/` or `year=/month=/day=`, a new load time hid a redelivery, and a corrected day lacked its unchanged file | Only a column's type made it a time | A partition column that is named like a day counts as one, and so does a sort column of epoch numbers |
+| FXC4 | A skipped copy in another partition stayed skipped when its original went: 10 rows for 19 | Only new files were compared by ETag | A removed file is compared with skipped ones by ETag, and by size and times |
+| FXC5 | `table promote` refused one delivery that was split at a row count | A shared boundary symbol was an overlap | Files of which one ends where the other starts in a sort column are distinct |
+| FXC6 | An outdated file with a bitmap returned beside its promoted correction: 19 rows for 10 | It counted as moved, however long it had been absent | A file that an earlier listing lacked is compared with the retired files |
+
+**The names are a guess.** Types and values cannot tell a redelivery in `day=1/` from the next day in `exchange=1/`. Taking every integer directory or every numeric sort column
+for a time would need a decision each night in tables by exchange or by the number of a symbol. A wrong match of a name only makes a refresh ask. A day under another name,
+such as `batch=1/`, without epoch numbers in a sort column, is still missed: `tests/known_issues/test_table_upkeep_issues.py` shows it. A `TIME` column is no evidence, since it
+overlaps on all days.
+
+**Cost.** A table remembers the ranges of its `BIGINT` sort columns too. Files that were retired earlier lack those. A late file in an integer day directory needs a decision
+if the day was promoted, as it does under a date.
+
+**Test.** The last five tests of `tests/tables/test_corrections.py`. `checks.deliveries` has two layouts with integer directories, epoch times and a load time.
