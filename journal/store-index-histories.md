@@ -31,7 +31,7 @@ A conflict proves two histories, but not which one the operator means.
 
 | Evidence | Action |
 |---|---|
-| Both peers have applied entries that the replica lacks, and they agree | It moves aside and is rebuilt |
+| Both peers have applied entries that the replica lacks, they agree, and [one has been running](bugs/stopped-index-followed-another-history.md) | It moves aside and is rebuilt |
 | Both peers are running and caught up, and neither has its applied entry or has seen its last term | The same. This finds the fork of an idle group, whose log only extends theirs |
 | Any other conflict | The starting replicas wait, and name the nodes. `accept-index-loss` refuses too |
 

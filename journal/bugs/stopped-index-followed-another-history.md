@@ -6,6 +6,7 @@
 - Fix: only a pair with a replica that has been running outvotes another. Otherwise the group waits, and names the node that differs.
 - Cost: a stopped cluster that gets one foreign directory now waits for the operator, where it rebuilt that replica by itself.
 - Test: `two_directories_of_a_fork_do_not_outvote_the_third_in_a_stopped_cluster`.
+- Replaced test: `tests/stand_ins/test_index_histories.py` required that automatic rebuild. It now requires the wait, the node's name, no discarded replica, and the same rows once the directory is removed.
 
 ## Open: a group that was idle since the fork
 

@@ -29,4 +29,4 @@ def test_literal_and_parameter_take_the_type_of_the_other_value(cloud, expressio
 def test_hive_types_is_a_cast(cloud, tmp_path, type_name):
     cloud, url = upload_files(cloud, tmp_path, {"k=1.55/a.parquet": {"x": [1]}})
     sql = f"SELECT k FROM read_parquet('%s*/*.parquet', hive_types = {{'k': '{type_name}'}})"
-    assert read_values(cloud, sql % url) == [*duckdb.execute(sql % f"{tmp_path}/").fetchone()]
+    assert read_values(cloud, sql % url) == [*duckdb.sql(sql % f"{tmp_path}/").fetchall()[0]]
