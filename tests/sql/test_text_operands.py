@@ -20,8 +20,8 @@ from tests.support.parquet_files import read_values, upload_files
 def test_literal_and_parameter_take_the_type_of_the_other_value(cloud, expression, text):
     with_literal, with_parameter = (f"SELECT {expression.format(operand)}" for operand in (f"'{text}'", "$limit"))
     reference = duckdb.connect().execute("SET TimeZone = 'UTC'")
-    assert read_values(cloud, with_literal) == [*reference.execute(with_literal).fetchone()]
-    expected = reference.execute(with_parameter, {"limit": text}).fetchone()
+    assert read_values(cloud, with_literal) == [*reference.execute(with_literal).fetchall()[0]]
+    expected = reference.execute(with_parameter, {"limit": text}).fetchall()[0]
     assert read_values(cloud, with_parameter, "--param", f"limit={text}") == [*expected]
 
 
