@@ -7,6 +7,8 @@
 - Cost: a stopped cluster that gets one foreign directory now waits for the operator, where it rebuilt that replica by itself.
 - Test: `two_directories_of_a_fork_do_not_outvote_the_third_in_a_stopped_cluster`.
 - Replaced test: `tests/stand_ins/test_index_histories.py` required that automatic rebuild. It now requires the wait, the node's name, no discarded replica, and the same rows once the directory is removed.
+  A model that checked it noted that the store nodes' `index_id` could identify another cloud's directory, though not a restored one. That is unused: one rule covers both, at the cost above.
+  It also found that `cloud up` did not wait for its nodes' exit if it was stopped before it was ready. It now does.
 
 ## Open: a group that was idle since the fork
 

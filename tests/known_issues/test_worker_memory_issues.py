@@ -49,7 +49,6 @@ def test_band_aggregate_of_long_strings_finishes(tmp_path):
 
 
 @pytest.mark.slow
-@mark_issue("a coordinator retains each small output of its own tasks outside the memory pool")
 def test_many_small_task_outputs_fit_under_a_concurrency_limit(tmp_path):
     """One worker runs all 80 tasks, each of which writes 3.2 MB. It restarts if its memory is exhausted."""
     sql = """WITH samples AS MATERIALIZED (SELECT random() AS x FROM t)

@@ -32,7 +32,7 @@ def test_index_directory_of_an_abandoned_history_is_named_and_rebuilt_once_remov
     start_cloud_and_query(directory, "CREATE OR REPLACE TABLE t AS SELECT 'confirmed' AS name")
     replace_directory(abandoned_directory / "index-1", directory / "index-1")
 
-    # The disks equal those of a cloud in which the two other directories are foreign, so no replica may be discarded.
+    # The index disks equal those of a cloud whose two other directories are foreign, so no replica may be discarded.
     port = json.loads((directory / "cloud.json").read_text())["index_ports"][1]
     messages = [f"index group {group} has different histories on 127.0.0.1:{port} and its peers" for group in range(3)]
     node_log_path, log_path = directory / "logs/index-0.log", tmp_path / "conflict.log"

@@ -1,0 +1,38 @@
+# Open faults of plans, input limits and outputs
+
+No fix has been attempted for these bugs. They were found by the models that tested limits (LIM), SQL, files (FIL), the AWS
+interfaces (AWS) and the clients (CLI, CON), and the causes are theirs. Each has a strict expected failure in
+`tests/known_issues/`. The default run omits those marked *slow*.
+
+AWS4 and CON8 give wrong answers, and have a fix left to try: a cryptographic digest, and type metadata in result files.
+
+| ID | Symptom | Cause | Test file |
+|---|---|---|---|
+| AWS4 | An analyst replaces a saved result without detection | Four chosen bytes set its CRC-32 | `test_output_issues.py` |
+| CON8 | A result's files have UUIDs as text, and zoned times as plain times | The storage schema drops the substituted types | the same |
+| AWS5 | `COPY` times out after a 409 | It completes the same upload again | the same |
+| AWS6, FIL4 | Older readers cannot open a float column | The writer declares `IEEE_754_TOTAL_ORDER` | the same |
+| AWS7 | `EXPLAIN` prints control characters | Plans bypass the terminal's escaping | the same |
+| FIL5 | A partition filter excludes no CSV file | The provider ignores filters | `test_csv_pattern_issues.py` |
+| FIL6 | A `LIMIT` on CSV files is priced as a whole scan | It ignores the limit too | the same |
+| FIL7 | An archived CSV file fails after the launch | Only Parquet scans are checked | the same |
+| FIL8 | An empty CSV file fails a pattern | Every file must have a header | the same |
+| LIM1, SQL7 | A sliding quantile takes quadratic time | Large frames, calendar offsets and non-integer keys collect each row's frame | `test_quantile_issues.py` |
+| LIM3 | A join on a unique key is refused for its cost | An overflowed dictionary's length is taken for the distinct count | `test_plan_issues.py` |
+| LIM12 | A guarded cast fails in a band | The rewrite evaluates it before the `OR` | the same |
+| LIM13 | An aggregate of a join on a time bucket lists every pair | No aggregate moves below an equi-join | the same |
+| LIM14 | Tied ranks run in one task | Ranges never divide peers | the same |
+| SQL4 | A band on a wide decimal compares all pairs | Bounds of over 18 digits get no band join | the same |
+| SQL5 | A band aggregate lists its pairs | The rewrite accepts only fixed shifts of one right time | the same |
+| SQL2 | Three ASOF joins exhaust the memory | Right indexes are never spilled, and may take the whole pool | `test_worker_memory_issues.py` |
+| SQL6 | A band aggregate of long strings exhausts the memory | A pass is sized for 32 bytes in each state column | the same |
+| LIM6 | Planning hundreds of columns takes minutes | DataFusion hashes one large `CASE` repeatedly | `test_client_limit_issues.py` |
+| LIM7 | 999 `EXCEPT` operands abort the client | A recursion does not grow its stack | the same |
+| LIM8 | A doubling struct type aborts the client | Only a type's depth is limited | the same |
+| LIM9 | A local CSV file with 200,000 columns aborts the client | The Parquet writer allocates 74 kB for each | the same |
+| LIM17 | Megabytes of column names fail the launch | Invocations carry the schemas | the same |
+| CLI15 | A large local table delays a timeout and Ctrl-C | It is encoded synchronously | the same |
+| LIM10 | A large refresh starves beside insertions | Each insertion discards the attempt | `test_refresh_issues.py` |
+| LIM11 | Creating a view ignores `--timeout` | Files × spans are hashed synchronously | the same, *slow* |
+| LIM16 | A view with 40,000 partitions in one file never refreshes | A span cannot be divided | the same, *slow* |
+| LIM15 | Throttled scans keep their small requests | Each query starts with the whole request rate | `test_throttling_issues.py`, *slow* |
