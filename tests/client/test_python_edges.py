@@ -236,12 +236,11 @@ def test_preview_shows_times_that_python_lacks(connection):
     assert "<td>24:00:00</td><td>09:30:00.123456789</td><td>09:30:00.500000</td>" in html
 
 
-def test_write_reads_a_temporary_table_of_its_text_with_the_types_of_its_query(connection):
-    connection.sql("CREATE TABLE orders (id INTEGER, expiry DATE)")
-    connection.sql("CREATE TEMP TABLE batch AS SELECT 2 AS id, NULL AS expiry; INSERT INTO orders FROM batch")
-    assert connection.sql("FROM orders").to_rows() == [(2, None)]
-    connection.sql("CREATE TEMP TABLE saved AS FROM orders; DELETE FROM orders")
-    assert connection.sql("FROM saved").to_rows() == [(2, None)]
+def test_write_reads_the_rows_that_a_temporary_table_of_its_text_keeps(connection):
+    connection.sql("CREATE TEMP TABLE batch AS SELECT random() AS x FROM range(3); CREATE TABLE archive AS FROM batch")
+    assert connection.sql("FROM archive ORDER BY x").to_rows() == connection.sql("FROM batch ORDER BY x").to_rows()
+    connection.sql("CREATE TEMP TABLE saved AS FROM archive; DELETE FROM archive")
+    assert connection.sql("FROM saved ORDER BY x").to_rows() == connection.sql("FROM batch ORDER BY x").to_rows()
 
 
 def test_view_does_not_outlast_the_view_with_a_parameter_that_it_reads(connection):

@@ -283,3 +283,73 @@ def test_file_with_deleted_rows_that_returns_beside_its_promoted_correction_need
     table.refresh_files(*name_files(table, "--retire", f"{DAY}/v1"))
     table.refresh_files()
     assert read_ids(table) == [3, 4]
+
+
+@pytest.mark.parametrize(
+    "directory",
+    [DAY + "/contract_month=20260{}", DAY + "/expiry=2026-0{}-20", "dt=202601050{}", "day=5/expiry_year=202{}"],
+)
+def test_second_calendar_directory_does_not_hide_the_unchanged_file_of_a_day(table, directory):
+    corrected, unchanged = (f"{directory.format(number)}/a" for number in (3, 6))
+    put_rows(table, corrected, [1])
+    put_rows(table, unchanged, [2])
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    put_rows(table, corrected, [3])
+    table.assert_refresh_fails(f"{unchanged}` may belong", "t", *name_files(table, "--accept", corrected))
+
+
+def test_accepted_file_that_returns_needs_a_decision_about_its_deleted_day(table):
+    put_rows(table, f"{DAY}/a", [1, 2])
+    put_rows(table, f"{DAY}/b", [3], hour=14)
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 2")
+    table.delete_file(f"{DAY}/a")
+    table.refresh_files()
+    table.run_sql("DELETE FROM t")
+    put_rows(table, f"{DAY}/a", [1, 2])
+    table.assert_refresh_fails("b` may belong", "t", *name_files(table, "--accept", f"{DAY}/a"))
+    table.refresh_files(*name_files(table, "--accept", f"{DAY}/a", f"{DAY}/b"))
+    assert read_ids(table) == [1, 3]
+
+
+def test_deleted_copy_needs_a_decision_when_its_original_disappears(table):
+    original, copy = f"{DAY}/exchange=NYS/a", f"{DAY}/exchange=NYSE/a"
+    for name, ids in [(original, [1, 2]), (copy, [1, 2]), (f"{DAY}/exchange=ARCA/a", [3])]:
+        put_rows(table, name, ids)
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE exchange = 'NYSE'")
+    table.delete_file(original)
+    table.assert_refresh_fails("NYSE/a` may belong")
+
+
+def test_restore_undoes_the_promotion_of_a_day_whose_reissue_has_other_times(table):
+    put_rows(table, f"{DAY}/v1.parquet", [1])
+    table.add_files()
+    table.optimize_files("--partition-by", "date", "--sort-by", "ts")
+    table.delete_file(f"{DAY}/v1.parquet")
+    put_rows(table, f"{DAY}/v2.parquet", [2], hour=14)
+    number = int(table.promote_parts().stdout)
+    table.cloud.run_command("table", "restore", "t", "--dataset-version", number - 1)
+    table.refresh_files("--missing-files", "drop")
+    assert read_ids(table) == [2]
+
+
+@pytest.mark.parametrize("units_per_second", [1, 10**3, 10**6, 10**9])
+def test_corrected_morning_in_epoch_numbers_needs_a_decision_only_about_its_afternoon(table, units_per_second):
+    def put_delivery(name, hour, load_day):
+        time = (1_767_571_200 + hour * 3600) * units_per_second
+        table.put_file(name, ts=[time], loaded_at=[datetime(2026, 1, load_day, hour % 24)])
+
+    put_delivery("morning", 9, 5)
+    table.add_files()
+    table.optimize_files("--sort-by", "ts")
+    table.promote_parts("--all")
+    for name, hour, load_day in [("afternoon", 14, 5), ("next", 34, 6)]:
+        put_delivery(name, hour, load_day)
+        table.refresh_files()
+        table.run_sql("DELETE FROM t")
+    put_delivery("morning", 9, 9)
+    table.assert_refresh_fails("afternoon` may belong", "t", *name_files(table, "--accept", "morning"))
+    table.refresh_files(*name_files(table, "--accept", "morning", "afternoon"))
+    assert table.run_sql("SELECT count(*) FROM t") == ["2"]

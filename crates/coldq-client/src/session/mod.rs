@@ -59,7 +59,6 @@ pub struct Session {
 }
 
 /// What a statement needs to run its queries.
-#[derive(Clone)]
 pub(crate) struct StatementContext<'a> {
     pub connection: Connection,
     pub options: QueryOptions,
@@ -364,7 +363,10 @@ impl Session {
             && !is_estimate
             && !matches!(commands.back(), Some((_, Command::Query)))
             && !commands.iter().any(needs_parameters);
-        while commands.len() > 1 && !context.can_inline_definitions(&commands, is_estimate).await? {
+        // A kept definition is never inlined as well, since a second evaluation may have other rows.
+        while commands.len() > 1
+            && (keeps_definitions || !context.can_inline_definitions(&commands, is_estimate).await?)
+        {
             let (statement, command) = commands.pop_front().expect("the length is checked");
             if let Command::Create(definition @ Definition { kind, name, .. }) = &command
                 && is_estimate
@@ -385,16 +387,7 @@ impl Session {
                 context.options.preserves_insertion_order = value;
             }
         }
-        context.local_statements = commands.iter().map(|&(statement, _)| statement).collect();
-        if keeps_definitions && !commands.is_empty() {
-            // The write is still planned with the definitions, so that it reads one version and keeps their types.
-            let mut session_context = StatementContext { local_statements: Vec::new(), ..context.clone() };
-            for (statement, command) in commands {
-                Box::pin(self.run_command(&mut session_context, statement, command, true)).await?;
-                session_context.start_statement(Instant::now())?;
-            }
-            context.start_statement(Instant::now())?;
-        }
+        context.local_statements = commands.into_iter().map(|(statement, _)| statement).collect();
         Ok(last_command)
     }
 

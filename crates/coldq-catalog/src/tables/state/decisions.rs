@@ -32,6 +32,8 @@ pub(crate) struct PendingDecisions<'a> {
     pub(super) unconfirmed_keys: HashSet<&'a str>,
     /// The files that `--accept` does not name, and that have the bytes of one that an earlier listing lacked.
     pub(super) returned_keys: HashSet<&'a str>,
+    /// Such files that it names.
+    pub(super) accepted_returned_keys: HashSet<&'a str>,
     pub(super) accepted_keys: HashSet<&'a str>,
     /// The base files with rows that neither move nor are overwritten by another base file.
     pub(super) removed_keys: Vec<String>,
@@ -57,13 +59,16 @@ impl<'a> PendingDecisions<'a> {
 
     pub fn needs_next_statistics(&self, next: &TableState) -> bool {
         let has_new_files =
-            [&self.unconfirmed_keys, &self.returned_keys, &self.accepted_keys].iter().any(|keys| !keys.is_empty());
+            [&self.unconfirmed_keys, &self.returned_keys, &self.accepted_returned_keys, &self.accepted_keys]
+                .iter()
+                .any(|keys| !keys.is_empty());
         has_new_files && !next.remembered_files.is_empty()
     }
 
     /// Returns the objects whose footers [`Self::check_decisions`] needs.
     pub fn list_ignored_objects(&self) -> Vec<&'a ObjectSummary> {
-        let is_compared = !self.removed_keys.is_empty() || !self.accepted_keys.is_empty();
+        let is_compared =
+            !self.removed_keys.is_empty() || !self.accepted_keys.is_empty() || !self.accepted_returned_keys.is_empty();
         let files = self.skipped_files.values().filter(|file| file.is_ignored && is_compared);
         files.map(|file| file.object).filter(|object| object.storage_class != StorageClass::Archived).collect()
     }
@@ -77,22 +82,23 @@ impl<'a> PendingDecisions<'a> {
         statistics: &RefreshStatistics,
     ) -> Result<()> {
         let (order, columns) = (previous.get_order(settings), next.columns.clone());
-        let (row_rule, day_rule) = (OverlapRule::for_rows(&columns, &order), OverlapRule::for_days(&columns, &order));
-        let (mut accepted_files, mut removed_files) = Default::default();
-        let accepted_keys;
+        let (row_rule, day_rules) = (OverlapRule::for_rows(&columns, &order), OverlapRule::for_days(&columns, &order));
+        let (mut accepted_files, mut accepted_returned_files, mut removed_files) = Default::default();
+        let (accepted_keys, accepted_returned_keys);
         if self.needs_next_statistics(next) {
             let find_repetitions = |keys| next.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
             let (mut files, mut retired_keys) = find_repetitions(&self.unconfirmed_keys)?;
             let retired_state;
-            if !self.returned_keys.is_empty() {
+            if !self.returned_keys.is_empty() || !self.accepted_returned_keys.is_empty() {
                 // Its bitmap keeps out its own deleted rows, but other rows may have been promoted in its absence.
                 retired_state = next.keep_retired_files();
-                let (returned_files, keys) = retired_state.find_repetitions(
-                    previous,
-                    &self.returned_keys,
-                    &row_rule,
-                    &statistics.next_scan_list,
-                )?;
+                let find_repetitions =
+                    |keys| retired_state.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
+                let confirmed_files = find_repetitions(&self.accepted_returned_keys)?.0;
+                accepted_returned_keys = confirmed_files.iter().map(|file| file.key.clone()).collect_vec();
+                accepted_returned_files =
+                    statistics.next_scan_list.select_files(accepted_returned_keys.iter().map(String::as_str))?;
+                let (returned_files, keys) = find_repetitions(&self.returned_keys)?;
                 files.extend(returned_files);
                 retired_keys = retired_keys.into_iter().chain(keys).sorted().dedup().collect();
             }
@@ -119,17 +125,22 @@ impl<'a> PendingDecisions<'a> {
         let (confirmed_files, unconfirmed_files): (Vec<_>, Vec<_>) =
             find_related(&row_rule, &removed_files)?.into_iter().chain(copies).partition(|file| file.is_confirmed);
         let named_files = self.skipped_files.values().filter(|file| file.is_in_accepted_directory);
-        let files = find_related(&day_rule, &accepted_files)?.into_iter().chain(named_files).chain(unconfirmed_files);
-        let undecided_keys = list_keys(files.filter(|file| !file.is_confirmed));
+        let mut files = named_files.chain(unconfirmed_files).collect_vec();
+        for (rule, accepted) in day_rules.iter().cartesian_product([&accepted_files, &accepted_returned_files]) {
+            files.extend(find_related(rule, accepted)?);
+        }
+        let undecided_keys = list_keys(files.into_iter().filter(|file| !file.is_confirmed));
         if !undecided_keys.is_empty() {
             return Err(CatalogError::RetiredFilesUndecided(undecided_keys));
         } else if !confirmed_files.is_empty() && !self.may_remove_rows {
             return Err(CatalogError::RetirementRemovesRows(list_keys(confirmed_files.into_iter())));
         }
-        self.forget_absent_files(next, &day_rule, &accepted_files, settings.has_deletions)
+        day_rules
+            .iter()
+            .try_for_each(|rule| self.forget_absent_files(next, rule, &accepted_files, settings.has_deletions))
     }
 
-    /// Returns the files that `--retire` has named and that look like the copy of a removed file, in any partition.
+    /// Returns the skipped files that look like the copy of a removed file, in any partition.
     fn find_skipped_copies(
         &self,
         previous: &TableState,
@@ -139,7 +150,7 @@ impl<'a> PendingDecisions<'a> {
         let removed_keys: HashSet<_> = self.removed_keys.iter().collect();
         let removed_files = previous.iterate_listed_files().filter(|file| removed_keys.contains(&file.key));
         let (files_by_size, mut copies) = (removed_files.into_group_map_by(|file| file.size), Vec::new());
-        for skipped in self.skipped_files.values().filter(|file| file.is_ignored) {
+        for skipped in self.skipped_files.values() {
             let ObjectSummary { key, etag, size, .. } = skipped.object;
             let Some(files) = files_by_size.get(size) else { continue };
             if files.iter().any(|file| file.etag == *etag) {

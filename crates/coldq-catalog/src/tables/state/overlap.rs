@@ -190,7 +190,11 @@ impl ColumnRange {
         }
         let convert_values = |values: &ArrayRef| {
             let values = cast_or_null(values, new_type)?;
-            if compares_dates { convert_to_partition_values(&values) } else { Ok(values) }
+            match compares_dates {
+                true if new_type.is_integer() => convert_epoch_times_to_days(&values),
+                true => convert_to_partition_values(&values),
+                false => Ok(values),
+            }
         };
         let convert_bound = |bound: &ArrayRef| convert_values(bound).map(Scalar::new);
         let (minimums, maximums) = (convert_values(&statistics.minimums)?, convert_values(&statistics.maximums)?);
@@ -205,6 +209,13 @@ impl ColumnRange {
         };
         Ok(or_kleene(&is_before, &is_after)?.iter().map(|is_disjoint| is_disjoint == Some(true)).collect())
     }
+}
+
+/// The magnitude of each time shows its unit: seconds, milliseconds, microseconds or nanoseconds.
+fn convert_epoch_times_to_days(times: &ArrayRef) -> Result<ArrayRef> {
+    let convert_time =
+        |time: i64| time / 1000_i64.pow(time.max(MIN_EPOCH_TIME).ilog10().saturating_sub(8) / 3) / 86_400;
+    Ok(Arc::new(cast_or_null(times, &DataType::Int64)?.as_primitive::<Int64Type>().unary::<_, Int64Type>(convert_time)))
 }
 
 fn find_range<'a>(ranges: &'a [ColumnRange], column: &TableColumn) -> Option<&'a ColumnRange> {
@@ -239,14 +250,31 @@ impl<'a> OverlapRule<'a> {
     }
 
     /// For files that may have rows of the same day, at any time of it and in any other partition, such as an exchange.
-    pub fn for_days(columns: &'a [TableColumn], order: &TableOrder) -> Self {
-        let mut rule = Self { compares_dates: true, ..Self::for_rows(columns, order) };
-        let has_time = |column: &&TableColumn| column.has_days(order);
-        if rule.required_columns.iter().chain(&rule.alternative_columns).any(has_time) {
-            rule.required_columns
-                .retain(|column| has_time(column) || column.is_calendar_partition(&YEAR_OR_MONTH_WORDS, order));
+    /// Any one of the rules suffices, since another date, such as an expiry, differs within a day.
+    pub fn for_days(columns: &'a [TableColumn], order: &TableOrder) -> Vec<Self> {
+        let create_rule = |required_columns, alternative_columns| Self {
+            required_columns,
+            alternative_columns,
+            compares_dates: true,
+        };
+        let Self { required_columns, alternative_columns, .. } = Self::for_rows(columns, order);
+        let is_typed = |column: &&TableColumn| is_date_or_timestamp(&column.data_type);
+        let select_with_calendar = |day_column: &'a TableColumn| {
+            let is_kept = |column: &&TableColumn| {
+                !is_typed(&day_column) && column.is_calendar_partition(&YEAR_OR_MONTH_WORDS, order)
+            };
+            required_columns.iter().copied().filter(is_kept).chain([day_column]).collect_vec()
+        };
+        let day_columns = required_columns.iter().copied().filter(|column| column.has_days(order));
+        let mut rules = day_columns.map(|day| create_rule(select_with_calendar(day), Vec::new())).collect_vec();
+        if !required_columns.iter().any(is_typed) && columns.iter().any(|column| is_typed(&column)) {
+            let epoch_columns = alternative_columns.iter().copied().filter(|column| !is_typed(column));
+            rules.push(create_rule(Vec::new(), columns.iter().filter(is_typed).chain(epoch_columns).collect()));
         }
-        rule
+        if rules.is_empty() {
+            rules.push(create_rule(required_columns, alternative_columns));
+        }
+        rules
     }
 
     /// For files that may have only the same rows, which then overlap in every sort column too.
@@ -278,7 +306,8 @@ impl<'a> OverlapRule<'a> {
         let find_both = |column: &&TableColumn| find_range(ranges, column).zip(files.find_statistics(column));
         let mut indices = (0..files.keys.len()).collect_vec();
         for (range, statistics) in self.required_columns.iter().filter_map(find_both) {
-            let is_disjoint = range.find_disjoint_containers(statistics, self.compares_dates)?;
+            let compares_dates = self.compares_dates && !statistics.minimums.data_type().is_integer();
+            let is_disjoint = range.find_disjoint_containers(statistics, compares_dates)?;
             indices.retain(|&index| !is_disjoint[index] || range.may_have_nulls && may_have_nulls(statistics, index));
         }
         // Each is `None` until a column has values on both sides.

@@ -127,7 +127,10 @@ impl TableState {
             let ranges = statistics.compute_ranges(iterate_keys(&part.files), &part.order)?;
             let copy_keys = sources.iter().filter_map(|file| keys_by_etag.get(&file.etag)).flatten();
             let mut related_keys = copy_keys.map(|&key| key.clone()).collect_vec();
-            for files in &candidates {
+            // A new file of the same day may be a reissue that corrects the times.
+            let day_rules = OverlapRule::for_days(&self.columns, &part.order);
+            let day_comparisons = day_rules.iter().map(|rule| (rule, &candidates[1]));
+            for (rule, files) in candidates.iter().map(|files| (&rule, files)).chain(day_comparisons) {
                 let indices = rule.find_overlap(&keys, &ranges, files)?.file_indices;
                 related_keys.extend(indices.into_iter().map(|index| files.keys[index].to_owned()));
             }

@@ -104,8 +104,9 @@ impl TableState {
                 && let Some(absent_file) = absent_files.match_object(object)
             {
                 let (old_key, old_etag) = absent_file.version;
-                if accept_match.is_none() && base_files.get(old_key).is_none_or(|old| old.file.etag != old_etag) {
-                    decisions.returned_keys.insert(key);
+                if base_files.get(old_key).is_none_or(|old| old.file.etag != old_etag) {
+                    let PendingDecisions { returned_keys, accepted_returned_keys, .. } = &mut decisions;
+                    if accept_match.is_some() { accepted_returned_keys } else { returned_keys }.insert(key);
                 }
                 bitmaps.extend(absent_file.deleted_rows.map(|bitmap| (key, bitmap.clone())));
                 new_objects.push(object);
