@@ -20,7 +20,7 @@ def test_untyped_null_of_a_temporary_table_is_inserted_as_a_date(coldq, connecti
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored result has text for a UUID beside text")
 def test_uuid_beside_text_in_a_temporary_table_matches_uppercase_text(connection):  # noqa: F811
     account = UUID(int=10)
-    connection.sql(f"CREATE TABLE accounts AS SELECT '{account}'::UUID AS account")
+    connection.sql("CREATE TABLE accounts AS SELECT ? AS account", [account])
     connection.sql(f"CREATE TABLE orders AS SELECT upper('{account}') AS account")
     definition = "CREATE TEMP TABLE known AS SELECT coalesce(account, 'none') FROM accounts"
     connection.sql(f"{definition}; DELETE FROM orders WHERE account NOT IN (FROM known)")
