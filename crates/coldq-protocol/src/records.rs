@@ -239,6 +239,6 @@ mod tests {
     fn invocation_of_an_earlier_client_is_refused() {
         assert_eq!(decode_invocation::<u32>(&encode_invocation(&7)).unwrap(), 7);
         let error = decode_invocation::<u32>(br#"{"format_version":2,"content":7}"#).unwrap_err();
-        assert_eq!(error.to_string(), "format_version=2 is not supported, expected 7");
+        assert_eq!(error.to_string(), "format_version=2 is not supported, expected 8");
     }
 }
