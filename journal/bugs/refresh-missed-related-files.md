@@ -37,3 +37,17 @@ With an expiry column, `--accept` now also asks about the deleted files of other
 
 The tester also found `checks/tables` looser: it lets a restore promote or keep any part with a deleted source, and lets a refresh refuse any returned file beside a retired one.
 Only fixed examples decide those cases.
+
+## Open: what a third model tester found
+
+| ID | Symptom | Cause |
+|---|---|---|
+| FXF2 | With only `expiry=` directories, a corrected day lacks its other contracts | `for_days` omits the stored timestamps beside any date directory |
+| FXF3 | So it does in `date=20260105/contract_month=` with epoch times | An integer day still requires equal month columns |
+| FXF4 | An unchanged file that follows an accepted returned one is skipped | `forget_absent_files` omits the returned files |
+| FXF5 | A deleted copy with another ETag stays skipped | Ranges are compared only for files that `--retire` named |
+| FXF6 | A restore promotes a part again beside a listed reissue with other times | Only unlisted files are compared by day |
+| FXF7 | Replacing an overnight day asks about the day before | New with FXE2's fix: the UTC date suffices |
+| FXF10 | An absent file of another day loses its bitmap, and needs `--accept` | New with FXE2's fix: a shared expiry suffices |
+
+Three rounds of fixes each left a neighboring case, because each guesses which column is the day. The design to try next is one day column for each table, stored and never guessed twice.

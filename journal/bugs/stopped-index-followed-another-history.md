@@ -18,3 +18,8 @@ The same three disks arise in one history, when one replica was down during thos
 
 Untried: store nodes could record each leader that they have used, and the group could wait if its longest log has a leader that none of them knows. That makes a restart depend on the store nodes,
 and makes a deliberate restore of another cloud's backup need a confirmation. The expected failure is `fork_of_an_idle_stopped_cluster_is_not_followed`.
+
+## Open: the early stop waits for every child
+
+A model tester found that this wait includes a child that `cloud up` has inherited from a shell, and then never ends (FXF1). It must wait only for the nodes' process IDs.
+`tests/known_issues/test_cloud_shutdown_issues.py` shows it. Its signal races with the start, so the default run omits it.

@@ -16,3 +16,5 @@
   Expected failures: `tests/client/test_temporary_table_issues.py`.
 - Cost: a temporary table before a write runs as its own query. Running such a text twice needs `CREATE OR REPLACE`, as in DuckDB.
 - Tests: `test_write_reads_the_rows_that_a_temporary_table_of_its_text_keeps`, `test_settings_and_temporary_objects_outlast_a_write_in_their_text` and `test_listing_has_the_temporary_tables_of_the_open_transaction`.
+- Open, from a third model tester, and also new for one text: the stored `INTEGER` turns `coalesce(c, '007')` into 7 without an error (FXF8).
+  And `CREATE OR REPLACE TABLE` from the temporary table replaces an insertion that committed in between, which 75d8752 refused (FXF9; it has no test). The fix to try is an implicit transaction around such a text.

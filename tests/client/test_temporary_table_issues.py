@@ -25,3 +25,12 @@ def test_uuid_beside_text_in_a_temporary_table_matches_uppercase_text(connection
     definition = "CREATE TEMP TABLE known AS SELECT coalesce(account, 'none') FROM accounts"
     connection.sql(f"{definition}; DELETE FROM orders WHERE account NOT IN (FROM known)")
     assert connection.sql("SELECT count(*) FROM orders").to_rows() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a text literal takes the stored NULL's type INTEGER")
+def test_text_beside_an_untyped_null_of_a_temporary_table_stays_text(connection):  # noqa: F811
+    connection.sql("CREATE TABLE orders (code VARCHAR)")
+    connection.sql(
+        "CREATE TEMP TABLE batch AS SELECT NULL AS c; INSERT INTO orders SELECT coalesce(c, '007') FROM batch"
+    )
+    assert connection.sql("FROM orders").to_rows() == [("007",)]
