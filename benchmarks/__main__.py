@@ -3,7 +3,7 @@
 import sys
 from argparse import ArgumentParser
 
-from benchmarks import cost_accuracy, local, sample_check, tpc, wide_join
+from benchmarks import cost_accuracy, local, sample_check, time_table, tpc, wide_join
 from benchmarks.archive import command as archive
 from benchmarks.cluster import command as cluster
 from benchmarks.peers import command as peers
@@ -16,6 +16,7 @@ COMMANDS = {
     "wide-join": wide_join,
     "cluster": cluster,
     "check-sample": sample_check,
+    "time-table": time_table,
     "cost": cost_accuracy,
     "plan-archive": archive,
 }

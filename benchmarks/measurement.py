@@ -33,6 +33,8 @@ class Job:
     arguments: Sequence[Argument] = ()
     is_metered: bool = True
     """Among 1,000 machines, reading the stand-ins' counters takes seconds, and some node never answers."""
+    name: str = ""
+    """Stands for the client's binary in the run, where builds or settings are compared."""
 
 
 @dataclass
@@ -69,6 +71,9 @@ class RunLog:
         records = map(json.loads, self._path.read_text().splitlines())
         return [Run(**{**record, "query": Query(**record["query"])}) for record in records]
 
+    def get_timeline_path(self, run: Run) -> Path:
+        return self.directory / "timelines" / f"{run.query.name}-{run.layout}-{run.start_unix_seconds:.3f}.html"
+
     def get_result_path(self, run: Run) -> Path:
         return self.directory / "results" / f"{run.statistics.get('query_id')}.parquet"
 
@@ -94,11 +99,11 @@ def measure_jobs(
 
 def measure_job(job: Job, log: RunLog, timeout_seconds: int, is_alone: bool) -> Run:
     """The stand-ins cannot tell concurrent queries apart, so only a query that `is_alone` is metered by them."""
-    run, result = Run(job.query, job.layout, time.time(), binary=str(job.cloud.binary_path)), None
+    run, result = Run(job.query, job.layout, time.time(), binary=job.name or str(job.cloud.binary_path)), None
     arguments = list(job.arguments)
     if job.worker_count is not None:
         arguments += ["--workers", job.worker_count]
-    timeline_path = log.directory / "timelines" / f"{job.query.name}-{job.layout}-{run.start_unix_seconds:.3f}.html"
+    timeline_path = log.get_timeline_path(run)
     timeline_path.parent.mkdir(parents=True, exist_ok=True)
     sql, meter = job.replacement_sql or job.query.sql, Meter(job.cloud) if is_alone and job.is_metered else None
     try:
@@ -112,7 +117,7 @@ def measure_job(job: Job, log: RunLog, timeout_seconds: int, is_alone: bool) -> 
         run.statistics = {**outcome.statistics, "attempts": []}
     if meter is not None:
         run.figures |= meter.read_figures()
-    if is_alone:
+    if is_alone and not job.name:
         start = time.monotonic()
         with suppress(CommandError, TimeoutExpired):
             job.cloud.estimate_query(sql, *arguments, "--timeout", f"{timeout_seconds}s")

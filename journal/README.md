@@ -16,6 +16,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [A simulation that can judge a scheduler](scheduler-simulation.md)
 - [The tail of a large scan](tails.md)
 - [Where five-day queries lose time in the runtime](stage-tails.md)
+- [Where the time goes on 480 cores](where-time-goes.md)
 - [Widths from committed sizes](adaptive-execution.md)
 - [Plans from committed sizes, and tasks of bounded size](plans-from-committed-sizes.md)
 - [Control traffic](control-traffic.md)

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from benchmarks import suite
 from benchmarks.answers import check_runs
-from benchmarks.cluster import limits, optimize, reference, scale, scale_reference, ticks, tpch, trino
+from benchmarks.cluster import comparison, limits, optimize, reference, scale, scale_reference, ticks, tpch, trino
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import RunLog
 from benchmarks.metering import load_profile
@@ -58,6 +58,8 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "large-scan": ticks.measure_large_scan,
     "optimize": optimize.measure_optimize,
     "optimized": optimize.measure_optimized_queries,
+    "prepare-comparison": comparison.prepare_catalogs,
+    "compare": comparison.compare_variants,
     "start-trino": trino.start_trino,
     "prepare-trino": trino.prepare_trino,
     "trino": trino.measure_trino,
@@ -99,6 +101,7 @@ def add_options(parser: ArgumentParser) -> None:
     add("--straggler-timeout", type=float, metavar="SECONDS", help="a barrier's wait for the last 10%% of the machines")
     add("--launch-queries", nargs="+", default=["effective_spread"], metavar="PATTERN", help="for the phase `launch`")
     add("--launch-runs", type=int, default=1, help="runs of each of those (default: %(default)s)")
+    add("--variants", type=Path, metavar="FILE", help="the builds and settings of the phase `compare`, as JSON")
     add("--tpch-scale-factor", type=float, default=1000, help="default: %(default)s")
     add("--long-span-queries", nargs="+", default=["long_span"], metavar="PATTERN", help="for the phase `long-span`")
     add("--max-cost", metavar="DOLLARS", help="of each query of `long-span`, `scale` and `archive` (default: coldq's)")
