@@ -40,7 +40,8 @@ def compute_limit_seconds(run: Run, core_count: int) -> float:
     statistics = run.statistics
     cpu_seconds: float = statistics["usage"]["cpu_seconds"] + statistics["bytes_scanned"] * SECONDS_PER_SCANNED_BYTE
     cpu_seconds += statistics["bytes_exchanged"] * SECONDS_PER_EXCHANGED_BYTE
-    return (1 if statistics["worker_count"] >= 10 else 0.5) + cpu_seconds / core_count
+    launch_seconds = 1 if statistics["worker_count"] >= 10 else 0.5
+    return launch_seconds + cpu_seconds / core_count
 
 
 def get_finish_ms(stage: Stage, fraction: float) -> int:
