@@ -105,6 +105,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Deleting rows](deleting-rows.md)
 - [Positions that survive a `DELETE`](stable-positions.md)
 - [Redelivered files: which listings have two readings](redelivered-files.md)
+- [One day column for each table](day-column.md)
 - [What a cleanup must know before it deletes](cleanup-evidence.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Files with two readings](ambiguous-files.md)

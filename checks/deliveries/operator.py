@@ -28,6 +28,8 @@ class Operator:
     def __init__(self, cloud: Cloud, vendor: Vendor, random: Random) -> None:
         self.cloud, self.vendor, self.random = cloud, vendor, random
         self.partition_column = vendor.partition_column
+        self.sort_columns = random.choice(["exchange,ts", "exchange,ts", "ts,id", "exchange,id"])
+        self.stores_day_column = False
         self.promoted_rows: set[Row] = set()
         self.counts: Counter[tuple[str, str]] = Counter()
         self.log: list[str] = []
@@ -42,7 +44,7 @@ class Operator:
         return process
 
     def query_rows(self) -> list[Row]:
-        time = "make_timestamp(ts)" if self.vendor.has_epoch_times else "ts"
+        time = "make_timestamp(ts)" if self.vendor.has_epoch_times else self.partition_column
         output = self.run_command("query", "query", f"SELECT id, {time}::DATE, exchange, price::BIGINT FROM t").stdout
         lines = list(csv.reader(io.StringIO(output)))[1:]
         return sorted(Row(int(id), date.fromisoformat(day), name, int(price)) for id, day, name, price in lines)
@@ -89,14 +91,21 @@ class Operator:
     def refresh_table(self, copied_keys: frozenset[str] = frozenset()) -> bool:
         """The vendor has announced `copied_keys` as copies of earlier files. Returns true if a decision was needed."""
         decisions, options = dict[str, str](), list[str]()
+        day_options, named_days = list[str](), set[date]()
         for attempt_index in range(MAX_REFRESH_COUNT):
-            arguments = [*options, *(f"{option}={key}" for key, option in decisions.items())]
+            arguments = [*day_options, *options, *(f"{option}={key}" for key, option in decisions.items())]
             process = self.run_command("refresh", "table", "refresh", "t", *arguments, check=False)
             if process.returncode == 0:
                 if "--accept" in decisions.values() and self.vendor.cancelled_ids:
                     self.delete_rows(self.vendor.cancelled_ids)
-                return attempt_index > 0
-            if keys := parse_keys(process.stderr, "the new files KEYS may repeat rows"):
+                self.stores_day_column |= bool(day_options)
+                return attempt_index > len(day_options)
+            if "`--day-column COLUMN`" in process.stderr:
+                if day_options or self.stores_day_column or self.vendor.has_date_directory:
+                    raise ViolationError("the refresh asks for a day column that is known")
+                self.counts["decision about the day column", "succeeded"] += 1
+                day_options = [f"--day-column={self.partition_column}"]
+            elif keys := parse_keys(process.stderr, "the new files KEYS may repeat rows"):
                 self.counts["decision about new files", "succeeded"] += 1
                 # Without `--missing-files drop`, an operator who overlooks this sentence gets another error.
                 if "does not keep the rows of" in process.stderr and (options or self.random.random() < 0.5):
@@ -104,6 +113,9 @@ class Operator:
                 self.decide_new_files([self.vendor.files[key] for key in keys], copied_keys, decisions)
             elif keys := parse_keys(process.stderr, "the retired files KEYS may belong with"):
                 self.counts["decision about retired files", "succeeded"] += 1
+                named_days |= {self.vendor.days_by_key[key] for key in keys}
+                if len(named_days) > 1 and self.vendor.has_date_directory:
+                    raise ViolationError(f"the change of one day needs decisions about the days {named_days}")
                 decisions |= {key: "--accept" if self.is_needed(key) else "--retire" for key in keys}
             elif keys := parse_keys(process.stderr, "`--retire` skips KEYS, and this refresh removes"):
                 self.counts["decision about removed rows", "succeeded"] += 1
@@ -117,8 +129,14 @@ class Operator:
                 raise ViolationError("the manual has no remedy for this error")
         raise ViolationError(f"the refresh still fails after attempt_count={MAX_REFRESH_COUNT}")
 
+    def undo_promotion(self) -> None:
+        """Promotes the parts with missing sources, and restores the version before."""
+        process = self.run_command("promote", "table", "promote", "t", check=False)
+        if process.returncode == 0 and "promoted 1 part" in process.stderr:
+            self.run_command("restore", "table", "restore", "t", f"--dataset-version={int(process.stdout) - 1}")
+
     def optimize_table(self) -> None:
-        order = ["--partition-by", self.partition_column, "--sort-by", "exchange,ts"]
+        order = ["--partition-by", self.partition_column, "--sort-by", self.sort_columns]
         self.run_command("optimize", "table", "optimize", "t", *order)
 
     def promote_day(self, day: date, is_delivery_complete: bool) -> bool:

@@ -85,6 +85,26 @@ class Sequence:
         self.vendor.invalidate_file(file)
         self.deliver_again([self.vendor.rename_file(self.vendor.correct_file(file))])
 
+    def reissue_with_other_times(self) -> None:
+        """The operator promotes the outdated file by mistake, and undoes that."""
+        file = self.choose_files()[0]
+        if self.operator.promoted_rows.intersection(file.rows) or not self.vendor.list_true_rows([file]):
+            return
+        self.operator.optimize_table()
+        self.vendor.invalidate_file(file)
+        reissue = self.vendor.correct_file(replace(file, hour=file.hour // 4 * 4 + 2))
+        # A reverted correction keeps its key, and so its hour if that is in the key.
+        reissue = replace(reissue, previous=None if "{hour" in self.vendor.layout else file)
+        self.vendor.upload_file(self.vendor.rename_file(reissue))
+        if self.random.random() < 0.5:
+            self.operator.refresh_table()
+        self.vendor.delete_object(file)
+        self.operator.undo_promotion()
+        self.run_nightly_job()
+        # To a refresh, a file that overlaps no deleted row has further rows.
+        if self.vendor.cancelled_ids:
+            self.operator.delete_rows(self.vendor.cancelled_ids)
+
     def withdraw_file(self) -> None:
         file = self.choose_files()[0]
         if not self.vendor.list_true_rows([other for other in self.vendor.list_files(file.day) if other != file]):
@@ -152,6 +172,7 @@ class Sequence:
             self.rewrite_in_place: 2,
             self.deliver_late_file: 2,
             self.withdraw_file: 1,
+            self.reissue_with_other_times: 2,
             self.deliver_day: 2,
         }
         for run_step in [*self.random.choices(list(weights), list(weights.values()), k=step_count), self.deliver_day]:

@@ -21,7 +21,14 @@ LAYOUTS = [
     "exchange={exchange}/{date}-{name}",
     "date={date:%Y%m%d}/exchange={exchange}/{name}",
     "year={date.year}/month={date.month}/day={date.day}/{exchange}-{name}",
+    "expiry={expiry}/{date}-{name}",
+    "date={date}/expiry={expiry}/{name}",
+    "date={date:%Y%m%d}/contract_month={expiry:%Y%m}/{name}",
+    "dt={date:%Y%m%d}{hour:02}/{date}-{exchange}-{name}",
+    "settlement_date={expiry}/{date}/{name}",
 ]
+EXPIRIES = {"A": date(2026, 3, 20), "B": date(2026, 6, 19)}
+"""By exchange."""
 
 
 class Row(NamedTuple):
@@ -54,13 +61,19 @@ class Vendor:
         self.client, self.bucket = cloud.create_client(), cloud.bucket
         self.prefix, self.layout, self.random = prefix, layout, random
         self.has_load_time = random.random() < 0.5
-        self.has_date_column = "date=" in layout or random.random() < 0.3
+        self.has_date_directory = layout.startswith("date=") or "/date=" in layout
+        self.has_date_column = self.has_date_directory or random.random() < 0.3
         self.partition_column = "date" if self.has_date_column else "ts"
-        self.has_epoch_times = "%Y" in layout or "day=" in layout
-        """If true, the directories and `ts` have integers, and only the load time has a time type."""
+        self.has_epoch_times = "date={date:%Y" in layout or "day=" in layout
+        """If true, the directories and `ts` have integers, and at most a load time or an expiry has a time type."""
         if self.has_epoch_times:
-            self.has_load_time, self.has_date_column = True, False
+            self.has_date_column = False
             self.partition_column = "day" if "day=" in layout else "date"
+        self.has_expiry_column = "expiry=" not in layout and random.random() < 0.3
+        self.start_hour = random.choice([0, 12]) if self.has_date_column else 0
+        """If 12, a day ends on the next UTC date."""
+        self.days_by_key: dict[str, date] = {}
+        """For all files that were ever uploaded."""
         self.files: dict[str, File] = {}
         """The valid files, by key, whether or not their objects still exist."""
         self.cancelled_ids: set[int] = set()
@@ -82,11 +95,13 @@ class Vendor:
         return str(day.day) if self.partition_column == "day" else f"{day:%Y%m%d}"
 
     def get_key(self, file: File) -> str:
-        return f"{self.prefix}{self.layout.format(date=file.day, exchange=file.exchange, name=file.name)}.parquet"
+        values = {"exchange": file.exchange, "expiry": EXPIRIES[file.exchange], "hour": file.hour, "name": file.name}
+        return f"{self.prefix}{self.layout.format(date=file.day, **values)}.parquet"
 
     def encode_file(self, file: File) -> File:
         """Returns `file` with new bytes, and a new load time."""
-        start, number = datetime.combine(file.day, time(file.hour)), self.create_number()
+        start = datetime.combine(file.day, time(file.hour)) + timedelta(hours=self.start_hour)
+        number = self.create_number()
         columns = {
             "id": pa.array([row.id for row in file.rows], pa.int64()),
             "ts": pa.array([start + timedelta(minutes=10 * index) for index in range(len(file.rows))]),
@@ -94,10 +109,12 @@ class Vendor:
         }
         if self.has_epoch_times:
             columns["ts"] = columns["ts"].cast(pa.int64())
-        if self.has_date_column and "date=" not in self.layout:
+        if self.has_date_column and not self.has_date_directory:
             columns["date"] = pa.array([row.day for row in file.rows])
         if "exchange=" not in self.layout:
             columns["exchange"] = pa.array([row.exchange for row in file.rows])
+        if self.has_expiry_column:
+            columns["expiry"] = pa.array([EXPIRIES[file.exchange]] * len(file.rows))
         if self.has_load_time:
             columns["loaded_at"] = pa.array([datetime(2026, 3, 1) + timedelta(hours=number)] * len(file.rows))
         body = io.BytesIO()
@@ -120,7 +137,7 @@ class Vendor:
 
     def upload_file(self, file: File) -> None:
         self.client.put_object(Bucket=self.bucket, Key=self.get_key(file), Body=file.body)
-        self.files[self.get_key(file)] = file
+        self.files[self.get_key(file)], self.days_by_key[self.get_key(file)] = file, file.day
 
     def delete_object(self, file: File) -> None:
         self.client.delete_object(Bucket=self.bucket, Key=self.get_key(file))

@@ -172,11 +172,18 @@ def list_absent_files(table: Table, listing: Listing) -> frozenset[File]:
     return select_listed_files(table.base_files - listing.files | earlier_files)
 
 
-def list_possible_moves(absent_files: frozenset[File], new_files: frozenset[File]) -> list[dict[File, File]]:
-    """Each maps new files to absent ones with the same rows. The first keys are taken."""
+def list_possible_moves(
+    table: Table, listing: Listing, new_files: frozenset[File], retired_files: frozenset[File]
+) -> list[dict[File, File]]:
+    """Each maps new files to absent ones with the same rows. The first keys are taken.
+
+    `retired_files` are in a directory that `--retire` names, and replace only base files.
+    """
+    absent_files = list_absent_files(table, listing)
     moves: list[dict[File, File]] = [{}]
     for file in sorted(new_files, key=lambda file: str(file.key)):
         candidates = {other for other in absent_files if describe_contents(other) == describe_contents(file)}
+        candidates &= table.base_files if file in retired_files else candidates
         moves = [
             move | {file: other} for move, other in product(moves, candidates) if other not in move.values()
         ] or moves
@@ -196,7 +203,9 @@ def predict_refresh(table: Table, listing: Listing, options: RefreshOptions) -> 
         retired_files = {file for file in known.retired_files if file.key != options.accepted_name}
         new_files = listing.files - known.base_files - retired_files
         new_files = frozenset(file for file in new_files if file.key != options.retired_name)
-        for moves in list_possible_moves(list_absent_files(known, listing), new_files):
+        named_files = select_named_files(new_files, None if options.accepted_name else options.retired_name)
+        named_files = frozenset(file for file in named_files if all(file.key != base.key for base in known.base_files))
+        for moves in list_possible_moves(known, listing, new_files, named_files):
             outcomes |= predict_refresh_with_moves(known, listing, options, moves)
     return outcomes
 

@@ -27,27 +27,37 @@ if the day was promoted, as it does under a date.
 | FXE3 | Accepting a returned file asked nothing about its deleted day | It was never among the accepted files | It is compared with the skipped files too |
 | FXE4 | The restore that a warning prescribed promoted the part again, if the reissue had other times | The warning compared directories, and the restore ranges | A new file of the same day prevents the promotion |
 | FXE6 | A copy that `DELETE` had retired stayed skipped when its original went | Only files named by `--retire` were compared | All skipped files are, by ETag |
-| FXE5 | With epoch numbers and a load time, a corrected morning lacks its afternoon | Epoch numbers were not converted to days | Their magnitude gives the unit. Open for a table without any date or timestamp |
-| FXE7 | Two deliveries are promoted if one corrects the last symbol | They look like the files of FXC5 | Open |
-| FXE8 | A table sorted only by identifiers above 10^9 needs a decision each night | They count as epoch numbers | Open |
-| FXE9 | `--retire DIRECTORY/` omits a returned file with deleted rows | Only a key precedes the match of absent files | Open |
+| FXE5 | With epoch numbers and a load time, a corrected morning lacks its afternoon | Epoch numbers were not converted to days | Their magnitude gives the unit. A table without any date or timestamp was fixed later, by the day column |
+| FXE7 | Two deliveries are promoted if one corrects the last symbol | They look like the files of FXC5 | A file with only the boundary value must differ in another range too |
+| FXE8 | A table sorted only by identifiers above 10^9 needs a decision each night | They count as epoch numbers | Only times up to 2099 do, and no column named `id`. For any other, the error names `--day-column` |
+| FXE9 | `--retire DIRECTORY/` omits a returned file with deleted rows | Only a key precedes the match of absent files | A directory does too, unless the absent file is still a base file |
 
-FXE7 and FXE8 are the price of FXC5 and FXC1, whose fixes stay. `tests/known_issues/test_refresh_decision_issues.py` shows the open ones.
-With an expiry column, `--accept` now also asks about the deleted files of other days that share an expiry.
+FXE7 and FXE8 are the price of FXC5 and FXC1, whose fixes stay.
 
 The tester also found `checks/tables` looser: it lets a restore promote or keep any part with a deleted source, and lets a refresh refuse any returned file beside a retired one.
 Only fixed examples decide those cases.
 
-## Open: what a third model tester found
+## What a third model tester found
 
-| ID | Symptom | Cause |
-|---|---|---|
-| FXF2 | With only `expiry=` directories, a corrected day lacks its other contracts | `for_days` omits the stored timestamps beside any date directory |
-| FXF3 | So it does in `date=20260105/contract_month=` with epoch times | An integer day still requires equal month columns |
-| FXF4 | An unchanged file that follows an accepted returned one is skipped | `forget_absent_files` omits the returned files |
-| FXF5 | A deleted copy with another ETag stays skipped | Ranges are compared only for files that `--retire` named |
-| FXF6 | A restore promotes a part again beside a listed reissue with other times | Only unlisted files are compared by day |
-| FXF7 | Replacing an overnight day asks about the day before | New with FXE2's fix: the UTC date suffices |
-| FXF10 | An absent file of another day loses its bitmap, and needs `--accept` | New with FXE2's fix: a shared expiry suffices |
+Three rounds of fixes had each left a neighboring case, so these were fixed by [one day column for each table](../day-column.md).
 
-Three rounds of fixes each left a neighboring case, because each guesses which column is the day. The design to try next is one day column for each table, stored and never guessed twice.
+| ID | Symptom | Cause | Fix |
+|---|---|---|---|
+| FXF2 | With only `expiry=` directories, a corrected day lacked its other contracts | Any date directory excluded the stored timestamps | Only a name without another reading does |
+| FXF3 | So it did in `date=20260105/contract_month=` with epoch times | An integer day required equal month columns | Only a day of at most three digits does, and not in `contract_month` |
+| FXF4 | An unchanged file that followed an accepted returned one was skipped | `forget_absent_files` omitted the returned files | New and returned files take one path |
+| FXF5 | A deleted copy with another ETag stayed skipped | Ranges were compared only for files that `--retire` named | Remembered ranges are compared too |
+| FXF6 | A restore promoted a part again beside a listed reissue with other times | Only unlisted files were compared by day, and only in the source's directory | All files of the day are |
+| FXF7 | Replacing an overnight day asked about the day before | The UTC date sufficed beside `date=` | `date` is the only day column |
+| FXF10 | An absent file of another day lost its bitmap, and needed `--accept` | A shared expiry sufficed | The same |
+
+Two more were found while fixing those:
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| `checks.deliveries`, with reissues at other times | A file with deleted rows returned at the key of its promoted correction, and both counted | The new base file ended the key's retirement before returned files were compared with retired ones | They are compared with the files that were retired before the refresh, and with all sources of promoted rows |
+| A test of `--day-column` | In `expiry=` directories, `--accept` asked about other days despite the stored column | The files that one `DELETE` changed in a directory shared one range | Only those of the same days do. Ranges that were merged earlier stay so |
+
+**Tests.** `tests/tables/test_day_columns.py`, and the last five of `tests/tables/test_corrections.py`.
+
+**Open.** A reissue under a new key whose times do not overlap the promoted or deleted ones is added without a decision. It looks like the afternoon's file of that day.

@@ -41,6 +41,17 @@ def test_redelivery_is_refused_if_only_a_load_time_is_known_to_be_a_time(cloud):
     assert table.add_files(check=False).returncode == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the afternoon's file looks the same")
+def test_redelivery_under_a_new_key_is_refused_if_all_its_times_differ(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1], ts=[datetime(2026, 1, 1, 9)])
+    table.add_files()
+    table.optimize_files("--sort-by", "ts")
+    table.promote_parts("--all")
+    table.put_file("day=1/b.parquet", id=[1], ts=[datetime(2026, 1, 1, 14)])
+    assert table.add_files(check=False).returncode == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next day's file may have the same size")
 def test_copy_with_another_etag_is_refused_if_it_stores_no_date_or_timestamp(cloud):
     table = Table(cloud)

@@ -210,13 +210,14 @@ def test_promotion_of_two_deliveries_needs_confirmation(table):
     assert "promoted 1 part" in table.promote_parts("--all", *name_files(table, "--accept", f"{DAY}/b")).stderr
 
 
-def test_promotion_takes_one_delivery_that_was_split_at_a_row_count(table):
+@pytest.mark.parametrize("sort_columns", ["symbol,ts", "symbol"])
+def test_promotion_takes_one_delivery_that_was_split_at_a_row_count(table, sort_columns):
     rows = [(symbol, datetime(2026, 1, 5, 9, minute)) for symbol in "ABC" for minute in range(5)]
     for index in range(0, len(rows), 3):
         symbols, times = zip(*rows[index : index + 3], strict=True)
         table.put_file(f"{DAY}/{index}", symbol=list(symbols), ts=list(times))
     table.add_files()
-    table.optimize_files("--partition-by", "date", "--sort-by", "symbol,ts")
+    table.optimize_files("--partition-by", "date", "--sort-by", sort_columns)
     assert "promoted 1 part" in table.promote_parts("--all").stderr
 
 
@@ -353,3 +354,69 @@ def test_corrected_morning_in_epoch_numbers_needs_a_decision_only_about_its_afte
     table.assert_refresh_fails("afternoon` may belong", "t", *name_files(table, "--accept", "morning"))
     table.refresh_files(*name_files(table, "--accept", "morning", "afternoon"))
     assert table.run_sql("SELECT count(*) FROM t") == ["2"]
+
+
+def test_promotion_refuses_a_delivery_that_corrects_its_last_symbol(table):
+    table.put_file("day=1/v1", symbol=["GOOG", "GOOG"], id=[1, 2])
+    table.put_file("day=1/v2", symbol=["GOOG", "GOOGL"], id=[1, 2])
+    table.add_files()
+    table.optimize_files("--partition-by", "day", "--sort-by", "symbol,id")
+    process = table.promote_parts("--all", check=False)
+    assert process.returncode == 1 and "several deliveries" in process.stderr
+
+
+def test_retired_directory_names_a_returned_file(table):
+    put_rows(table, f"{DAY}/a", [1, 2])
+    put_rows(table, f"{DAY}/b", [3, 4])
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.delete_file(f"{DAY}/a")
+    table.refresh_files()
+    promote_all(table)
+    put_rows(table, f"{DAY}/a", [1, 2])
+    table.assert_refresh_fails("a` may repeat rows")
+    table.refresh_files(*name_files(table, "--retire", f"{DAY}/"))
+    table.refresh_files()
+    assert read_ids(table) == [3, 4]
+
+
+def test_unchanged_file_that_follows_a_returned_file_needs_a_decision(table):
+    put_rows(table, f"{DAY}/a", [1, 2])
+    put_rows(table, f"{DAY}/b", [3], hour=14)
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 2")
+    table.delete_file(f"{DAY}/a")
+    table.refresh_files()
+    table.run_sql("DELETE FROM t")
+    table.delete_file(f"{DAY}/b")
+    put_rows(table, f"{DAY}/a", [1, 2])
+    table.refresh_files(*name_files(table, "--accept", f"{DAY}/a"))
+    put_rows(table, f"{DAY}/b", [3], hour=14)
+    table.assert_refresh_fails("b` may repeat rows")
+
+
+def test_deleted_copy_with_another_etag_needs_a_decision_when_its_original_disappears(table):
+    original, copy = f"{DAY}/exchange=NYS/a", f"{DAY}/exchange=NYSE/a"
+    put_rows(table, original, [1, 2])
+    put_rows(table, f"{DAY}/exchange=ARCA/a", [3])
+    body = table.client.get_object(Bucket=table.cloud.bucket, Key=f"{table.prefix}/{original}")["Body"].read()
+    upload_in_parts(table, f"{table.prefix}/{copy}", body)
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE exchange = 'NYSE'")
+    table.delete_file(original)
+    table.assert_refresh_fails("NYSE/a` may belong")
+    table.refresh_files(*name_files(table, "--accept", copy))
+    assert read_ids(table) == [1, 2, 3]
+
+
+def test_file_with_deleted_rows_that_returns_at_the_key_of_its_promoted_correction_needs_a_decision(table):
+    put_rows(table, f"{DAY}/v1", [1, 2])
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 2")
+    table.optimize_files("--partition-by", "date", "--sort-by", "ts")
+    table.delete_file(f"{DAY}/v1")
+    put_rows(table, f"{DAY}/v2", [3, 4], hour=14)
+    table.refresh_files("--missing-files", "drop")
+    promote_all(table)
+    put_rows(table, f"{DAY}/v2", [1, 2])
+    table.assert_refresh_fails("v2` may repeat rows")

@@ -36,14 +36,14 @@ fn format_removal_hint(removed_keys: &[String]) -> String {
     )
 }
 
-fn format_time_hint(time_columns: &[String]) -> String {
-    if time_columns.is_empty() {
-        return String::new();
-    }
-    format!(
-        ". An overlap in any of {} counts, until `coldq table optimize` partitions or sorts by one of them",
-        format_keys(time_columns)
-    )
+/// `day_columns` has the columns that may have the day of a file, unless exactly one does.
+fn format_day_hint(day_columns: Option<&[String]>) -> String {
+    let cause = match day_columns {
+        None => return String::new(),
+        Some([]) => "No column shows the day of a file, so all may be of one day".to_owned(),
+        Some(names) => format!("An overlap in any of {} counts", format_keys(names)),
+    };
+    format!(". {cause}, until `--day-column COLUMN` stores which column has the day")
 }
 
 fn format_keys(keys: &[String]) -> String {
@@ -141,7 +141,7 @@ pub enum CatalogError {
         format_all_keys(added_keys),
         format_keys(retired_keys),
         format_removal_hint(removed_keys),
-        format_time_hint(time_columns)
+        format_day_hint(day_columns.as_deref())
     )]
     RetiredRowsReturned {
         added_keys: Vec<String>,
@@ -149,16 +149,24 @@ pub enum CatalogError {
         retired_keys: Vec<String>,
         /// The base files that the refresh would remove or overwrite.
         removed_keys: Vec<String>,
-        time_columns: Vec<String>,
+        day_columns: Option<Vec<String>>,
     },
 
     #[error(
         "the retired files {} may belong with files that this refresh accepts or removes, and the table may lack their \
          rows; also give `--accept KEY` for each that is still valid and whose rows the table does not keep, and \
-         `--retire KEY` for the others. Only `--retire` can name their directory",
-        format_all_keys(.0)
+         `--retire KEY` for the others. Only `--retire` can name their directory{}",
+        format_all_keys(keys),
+        format_day_hint(day_columns.as_deref())
     )]
-    RetiredFilesUndecided(Vec<String>),
+    RetiredFilesUndecided { keys: Vec<String>, day_columns: Option<Vec<String>> },
+
+    #[error(
+        "`--day-column {name}` must name a partition, date or timestamp column, a BIGINT column that is named like a \
+         time, or the first or a BIGINT sort column of `coldq table optimize`; the table has [{}]",
+        format_all_keys(valid_names)
+    )]
+    InvalidDayColumn { name: String, valid_names: Vec<String> },
 
     #[error(
         "`--retire` skips {}, and this refresh removes files that may have the same rows; keep those rows with \

@@ -93,6 +93,9 @@ struct IndexOptions {
     /// Add all rows of this file, although it is retired or may repeat rows. A directory names only its new files.
     #[arg(long = "accept", value_name = "KEY")]
     accepted_names: Vec<String>,
+    /// The column that says to which day a file belongs, if several may, such as a time and an expiry. The table stores it.
+    #[arg(long, value_name = "COLUMN")]
+    day_column: Option<String>,
     /// The time allowed for the whole command [default: 10m for each query, and for retries after conflicts].
     #[arg(long, value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
@@ -105,7 +108,9 @@ impl IndexOptions {
 
     fn get_choices(&self, table_count: usize) -> anyhow::Result<RefreshChoices> {
         ensure!(!self.names_files() || table_count == 1, "--retire and --accept need the name of exactly one table");
+        ensure!(self.day_column.is_none() || table_count == 1, "--day-column needs the name of exactly one table");
         Ok(RefreshChoices {
+            day_column: self.day_column.clone(),
             declared_types: self.declared_types.clone(),
             missing_files: self.missing_files,
             retired_names: self.retired_names.clone(),

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
+use coldq_aws::{ObjectSummary, StorageClass};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
@@ -72,16 +72,16 @@ impl Catalog {
     }
 
     /// Fails if two sources of one of the parts at `part_indices` look like two deliveries of the same rows, unless
-    /// `accepted_names` has one of them. `objects` is the listing of `url`, by key.
+    /// `accepted_names` has one of them. `objects` is the listing of the URL of `record`, by key.
     pub(super) async fn check_deliveries(
         &self,
-        url: &ObjectLocation,
+        record: &TableRecord,
         state: &TableState,
         part_indices: &[usize],
         objects: &HashMap<String, ObjectSummary>,
         accepted_names: &[String],
     ) -> Result<()> {
-        let groups = state.group_similar_sources(url, part_indices, accepted_names)?;
+        let groups = state.group_similar_sources(&record.url, part_indices, accepted_names)?;
         let find_readable_object = |file: &&DataFile| {
             let object = objects.get(&file.key)?;
             (object.etag == file.etag && object.storage_class != StorageClass::Archived).then_some(object)
@@ -89,6 +89,10 @@ impl Catalog {
         let objects = groups.iter().flat_map(|group| &group.files).filter_map(find_readable_object).collect();
         let is_compared = |column: &&TableColumn| groups.iter().any(|group| column.has_compared_range(group.order));
         let columns = state.columns.iter().filter(is_compared).cloned().collect();
-        state.check_deliveries(&groups, &self.read_statistics(&url.bucket, objects, columns).await?)
+        state.check_deliveries(
+            &groups,
+            &self.read_statistics(&record.url.bucket, objects, columns).await?,
+            &record.settings,
+        )
     }
 }

@@ -97,6 +97,9 @@ pub struct TableSettings {
     /// True if a `DELETE` has ever changed the table.
     #[prost(bool, tag = "8")]
     pub(crate) has_deletions: bool,
+    /// The last `--day-column`.
+    #[prost(string, optional, tag = "9")]
+    pub(crate) day_column: Option<String>,
     /// The columns to which no file gave a type at the last refresh.
     #[prost(string, repeated, tag = "5")]
     pub(crate) untyped_columns: Vec<String>,

@@ -155,7 +155,7 @@ impl Catalog {
             let statistics = files.index_statistics();
             let part_indices = state.select_parts(selection, &objects, &statistics)?;
             let related_keys = state.check_promotion(&record.url, selection, &part_indices, &objects)?;
-            self.check_deliveries(&record.url, &state, &part_indices, &objects, accepted_names).await?;
+            self.check_deliveries(record, &state, &part_indices, &objects, accepted_names).await?;
             let sources =
                 part_indices.iter().flat_map(|&index| &state.parts[index].sources).map(|indexed| &indexed.file);
             let retired_keys =

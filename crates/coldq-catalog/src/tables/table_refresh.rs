@@ -197,6 +197,9 @@ impl TableRefresh {
         }
         let mut record = builder.build_record(catalog.store.as_ref()).await?;
         let order = state.get_order(&settings);
+        if let Some(name) = &choices.day_column {
+            settings.day_column = Some(next.resolve_day_column(name, &order)?);
+        }
         let statistics =
             catalog.load_refresh_statistics(&plan.decisions, converted.as_deref(), (&record, &next), &order).await?;
         plan.decisions.check_decisions(&state, &mut next, &settings, &statistics)?;

@@ -62,11 +62,12 @@ impl Catalog {
 
         let column_indices = state.list_promotion_columns(&PartSelection::All);
         let statistics = self.load_files(&table, &column_indices).await?.index_statistics();
-        let new_objects = state.list_related_new_objects(&table.url, &deleted_sources, &objects);
+        let new_objects = state.list_related_new_objects(&table.url, &deleted_sources, &objects, &table.settings)?;
         let is_readable = |object: &&ObjectSummary| object.storage_class != StorageClass::Archived;
         let new_objects = new_objects.into_iter().filter(is_readable).collect();
         let new_statistics = self.read_statistics(&table.url.bucket, new_objects, statistics.columns.clone()).await?;
-        let replacements = state.find_replacements(&deleted_sources, &objects, &statistics, &new_statistics)?;
+        let replacements =
+            state.find_replacements(&deleted_sources, &objects, &statistics, &new_statistics, &table.settings)?;
 
         let mut part_indices = Vec::new();
         for (index, keys) in replacements {

@@ -82,8 +82,12 @@ impl Catalog {
             return Ok((self.pin_scan_list(table).await?, Restoration::default()));
         }
         // A conversion recognizes the table's history by its manifests, which pinning may change.
-        let table = Arc::new(self.convert_table(table).await?.into_owned());
-        self.protect_orphaned_parts(self.pin_scan_list(&table).await?, current).await
+        let mut table = self.convert_table(table).await?.into_owned();
+        // The choice describes the user's files, which a restore does not change.
+        if let Some(current) = current.filter(|current| current.url == table.url) {
+            table.settings.day_column.clone_from(&current.settings.day_column);
+        }
+        self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current).await
     }
 
     /// Commits a version in which table `name` has the rows that it had in version `number`. It writes no data.

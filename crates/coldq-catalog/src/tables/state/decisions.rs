@@ -10,10 +10,11 @@ use std::collections::{HashMap, HashSet};
 use coldq_aws::{ObjectSummary, StorageClass};
 use itertools::Itertools;
 
-use super::overlap::{ColumnRange, ComparedFiles, OverlapRule};
+use super::day_columns::DayColumns;
+use super::overlap::{ColumnRange, ComparedFiles, DayRule, Overlap, OverlapRule};
 use super::remembered_files::Retirement;
 use super::{FileStatistics, TableState, iterate_keys};
-use crate::{CatalogError, Containers, DataFile, Result, TableColumn, TableOrder, TableSettings};
+use crate::{CatalogError, Containers, DataFile, Result, TableOrder, TableSettings};
 
 /// A listed and retired file whose rows the table may lack.
 pub(super) struct SkippedFile<'a> {
@@ -81,26 +82,32 @@ impl<'a> PendingDecisions<'a> {
         settings: &TableSettings,
         statistics: &RefreshStatistics,
     ) -> Result<()> {
+        let needs_next_statistics = self.needs_next_statistics(next);
+        if self.skipped_files.is_empty() && !needs_next_statistics {
+            return Ok(());
+        }
         let (order, columns) = (previous.get_order(settings), next.columns.clone());
-        let (row_rule, day_rules) = (OverlapRule::for_rows(&columns, &order), OverlapRule::for_days(&columns, &order));
-        let (mut accepted_files, mut accepted_returned_files, mut removed_files) = Default::default();
-        let (accepted_keys, accepted_returned_keys);
-        if self.needs_next_statistics(next) {
-            let find_repetitions = |keys| next.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
-            let (mut files, mut retired_keys) = find_repetitions(&self.unconfirmed_keys)?;
-            let retired_state;
-            if !self.returned_keys.is_empty() || !self.accepted_returned_keys.is_empty() {
-                // Its bitmap keeps out its own deleted rows, but other rows may have been promoted in its absence.
-                retired_state = next.keep_retired_files();
+        let days = DayColumns::new(next, &columns, &order, settings.day_column.as_deref());
+        let (row_rule, day_rule) = (OverlapRule::for_rows(&days), DayRule::new(&days));
+        let (mut accepted_keys, mut repeating_keys) = (Vec::new(), Vec::new());
+        if needs_next_statistics {
+            // A returned file's bitmap keeps out its own deleted rows, but others may have been promoted in its absence.
+            let has_returned_files = !self.returned_keys.is_empty() || !self.accepted_returned_keys.is_empty();
+            let retired_state =
+                if has_returned_files { next.keep_retired_files(previous) } else { TableState::default() };
+            let (mut files, mut retired_keys) = (Vec::new(), Vec::new());
+            for (state, unconfirmed_keys, confirmed_keys) in [
+                (&*next, &self.unconfirmed_keys, &self.accepted_keys),
+                (&retired_state, &self.returned_keys, &self.accepted_returned_keys),
+            ] {
                 let find_repetitions =
-                    |keys| retired_state.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
-                let confirmed_files = find_repetitions(&self.accepted_returned_keys)?.0;
-                accepted_returned_keys = confirmed_files.iter().map(|file| file.key.clone()).collect_vec();
-                accepted_returned_files =
-                    statistics.next_scan_list.select_files(accepted_returned_keys.iter().map(String::as_str))?;
-                let (returned_files, keys) = find_repetitions(&self.returned_keys)?;
-                files.extend(returned_files);
-                retired_keys = retired_keys.into_iter().chain(keys).sorted().dedup().collect();
+                    |keys| state.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
+                let (unconfirmed_files, keys) = find_repetitions(unconfirmed_keys)?;
+                files.extend(unconfirmed_files);
+                retired_keys.extend(keys);
+                repeating_keys.extend(find_repetitions(confirmed_keys)?.0.iter().map(|file| file.key.clone()));
+                let is_accepted = |file: &&DataFile| file.row_count > 0 && confirmed_keys.contains(file.key.as_str());
+                accepted_keys.extend(state.iterate_listed_files().filter(is_accepted).map(|file| file.key.clone()));
             }
             if !files.is_empty() {
                 let old_keys: HashSet<&String> = previous.iterate_listed_files().map(|file| &file.key).collect();
@@ -109,80 +116,91 @@ impl<'a> PendingDecisions<'a> {
                     removed_keys: self.removed_keys.iter().chain(overwritten_keys).cloned().collect(),
                     added_keys: files.iter().map(|file| file.key.clone()).collect(),
                     row_count: files.iter().map(|file| file.row_count).sum(),
-                    retired_keys,
-                    time_columns: row_rule.list_ambiguous_names(),
+                    retired_keys: retired_keys.into_iter().sorted().dedup().collect(),
+                    day_columns: days.list_ambiguous_names().filter(|names| !names.is_empty()),
                 });
             }
-            accepted_keys = find_repetitions(&self.accepted_keys)?.0.iter().map(|file| file.key.clone()).collect_vec();
-            accepted_files = statistics.next_scan_list.select_files(accepted_keys.iter().map(String::as_str))?;
         }
-        if self.needs_previous_statistics() {
-            removed_files = previous.describe_base_files(&self.removed_keys, &statistics.previous_scan_list)?;
-        }
+        let accepted_files = statistics.next_scan_list.select_files(accepted_keys.iter().map(String::as_str))?;
+        let removed_files = match self.needs_previous_statistics() {
+            true => previous.describe_base_files(&self.removed_keys, &statistics.previous_scan_list)?,
+            false => ComparedFiles::default(),
+        };
 
-        let find_related = |rule, files| self.find_skipped_files(next, rule, files, &statistics.ignored_files);
-        let copies = self.find_skipped_copies(previous, &columns, statistics)?;
-        let (confirmed_files, unconfirmed_files): (Vec<_>, Vec<_>) =
-            find_related(&row_rule, &removed_files)?.into_iter().chain(copies).partition(|file| file.is_confirmed);
-        let named_files = self.skipped_files.values().filter(|file| file.is_in_accepted_directory);
-        let mut files = named_files.chain(unconfirmed_files).collect_vec();
-        for (rule, accepted) in day_rules.iter().cartesian_product([&accepted_files, &accepted_returned_files]) {
-            files.extend(find_related(rule, accepted)?);
+        let mut related_files = self.find_skipped_copies(previous, next, statistics)?;
+        if !removed_files.keys.is_empty() {
+            let find_overlap = |keys: &[&str], ranges: &[_]| row_rule.find_overlap(keys, ranges, &removed_files);
+            related_files.extend(self.find_skipped_files(next, &statistics.ignored_files, find_overlap)?);
         }
-        let undecided_keys = list_keys(files.into_iter().filter(|file| !file.is_confirmed));
-        if !undecided_keys.is_empty() {
-            return Err(CatalogError::RetiredFilesUndecided(undecided_keys));
+        let (confirmed_files, mut files): (Vec<_>, Vec<_>) =
+            related_files.into_iter().partition(|file| file.is_confirmed);
+        files.extend(self.skipped_files.values().filter(|file| file.is_in_accepted_directory));
+        if !accepted_files.keys.is_empty() {
+            let find_overlap = |keys: &[&str], ranges: &[_]| day_rule.find_overlap(keys, ranges, &accepted_files);
+            files.extend(self.find_skipped_files(next, &statistics.ignored_files, find_overlap)?);
+        }
+        let keys = list_keys(files.into_iter().filter(|file| !file.is_confirmed));
+        if !keys.is_empty() {
+            let day_columns = days.list_ambiguous_names().filter(|_| !accepted_files.keys.is_empty());
+            return Err(CatalogError::RetiredFilesUndecided { keys, day_columns });
         } else if !confirmed_files.is_empty() && !self.may_remove_rows {
             return Err(CatalogError::RetirementRemovesRows(list_keys(confirmed_files.into_iter())));
         }
-        day_rules
-            .iter()
-            .try_for_each(|rule| self.forget_absent_files(next, rule, &accepted_files, settings.has_deletions))
+        let repeating_files = statistics.next_scan_list.select_files(repeating_keys.iter().map(String::as_str))?;
+        self.forget_absent_files(next, &day_rule, &repeating_files, settings.has_deletions)
     }
 
     /// Returns the skipped files that look like the copy of a removed file, in any partition.
     fn find_skipped_copies(
         &self,
         previous: &TableState,
-        columns: &[TableColumn],
+        next: &TableState,
         statistics: &RefreshStatistics,
     ) -> Result<Vec<&SkippedFile<'a>>> {
         let removed_keys: HashSet<_> = self.removed_keys.iter().collect();
         let removed_files = previous.iterate_listed_files().filter(|file| removed_keys.contains(&file.key));
-        let (files_by_size, mut copies) = (removed_files.into_group_map_by(|file| file.size), Vec::new());
-        for skipped in self.skipped_files.values() {
-            let ObjectSummary { key, etag, size, .. } = skipped.object;
-            let Some(files) = files_by_size.get(size) else { continue };
-            if files.iter().any(|file| file.etag == *etag) {
-                copies.push(skipped);
-            } else if statistics.ignored_files.indices.contains_key(key) {
-                let ranges = statistics.ignored_files.compute_column_ranges([key.as_str()].into_iter(), |_| true)?;
-                let Some(rule) = OverlapRule::for_copies(columns, &ranges) else { continue };
-                let keys = files.iter().map(|file| file.key.clone()).collect_vec();
-                let files = previous.describe_base_files(&keys, &statistics.previous_scan_list)?;
-                if !rule.find_overlap(&[key], &ranges, &files)?.file_indices.is_empty() {
-                    copies.push(skipped);
+        let files_by_size = removed_files.into_group_map_by(|file| file.size);
+        let list_equal_files =
+            |key: &str| files_by_size.get(&self.skipped_files[key].object.size).into_iter().flatten();
+        let find_overlap = |keys: &[&str], ranges: &[ColumnRange]| {
+            let mut overlap = Overlap::default();
+            for (index, &key) in keys.iter().enumerate() {
+                let equal_keys = list_equal_files(key).map(|file| file.key.clone()).collect_vec();
+                if !equal_keys.is_empty()
+                    && let Some(rule) = OverlapRule::for_copies(&next.columns, ranges)
+                {
+                    let files = previous.describe_base_files(&equal_keys, &statistics.previous_scan_list)?;
+                    overlap
+                        .key_indices
+                        .extend(rule.find_overlap(&[key], ranges, &files)?.key_indices.first().and(Some(index)));
                 }
             }
+            Ok(overlap)
+        };
+        let has_equal_etag = |skipped: &&SkippedFile<'_>| {
+            list_equal_files(&skipped.object.key).any(|file| file.etag == skipped.object.etag)
+        };
+        let mut copies = self.skipped_files.values().filter(has_equal_etag).collect_vec();
+        if !files_by_size.is_empty() {
+            copies.extend(self.find_skipped_files(next, &statistics.ignored_files, find_overlap)?);
         }
         Ok(copies)
     }
 
-    /// Returns the skipped files that overlap one of `files`.
+    /// Returns the skipped files that `find_overlap` selects, given some of their keys and the ranges of those.
     fn find_skipped_files(
         &self,
         state: &TableState,
-        rule: &OverlapRule<'_>,
-        files: &ComparedFiles<'_>,
         ignored_statistics: &FileStatistics,
+        find_overlap: impl Fn(&[&str], &[ColumnRange]) -> Result<Overlap>,
     ) -> Result<Vec<&SkippedFile<'a>>> {
         let mut skipped_files = Vec::new();
         let mut compare_files = |keys: &[&str], ranges: &[ColumnRange]| {
-            let indices = rule.find_overlap(keys, ranges, files)?.key_indices;
+            let indices = find_overlap(keys, ranges)?.key_indices;
             skipped_files.extend(indices.into_iter().map(|index| &self.skipped_files[keys[index]]));
             Result::<()>::Ok(())
         };
-        for group in state.remembered_files.iter().filter(|_| !files.keys.is_empty()) {
+        for group in &state.remembered_files {
             let group_files = group.files.iter().filter(|file| file.is_retired).filter_map(|file| {
                 self.skipped_files.get(file.key.as_str()).filter(|skipped| skipped.object.etag == file.etag)
             });
@@ -209,7 +227,7 @@ impl<'a> PendingDecisions<'a> {
     fn forget_absent_files(
         &self,
         state: &mut TableState,
-        rule: &OverlapRule<'_>,
+        rule: &DayRule<'_>,
         accepted_files: &ComparedFiles<'_>,
         has_deletions: bool,
     ) -> Result<()> {
@@ -249,10 +267,15 @@ impl TableState {
     }
 
     /// Returns this state without the remembered files other than those that a promotion or a `DELETE` has retired.
-    fn keep_retired_files(&self) -> Self {
+    /// Promoted rows stay after the retirement of their source has ended, as it may have since `previous`.
+    fn keep_retired_files(&self, previous: &Self) -> Self {
+        let promoted_parts = self.promoted_parts.iter().filter(|part| !part.file_keys.is_empty());
+        let promoted_files = promoted_parts.flat_map(|part| &part.sources).map(|indexed| indexed.file.get_version());
+        let retired_files = previous.iterate_remembered_files().filter(|file| file.is_retired);
+        let versions: HashSet<_> = retired_files.map(|file| file.get_version()).chain(promoted_files).collect();
         let mut state = self.clone();
         state.remembered_files.retain_mut(|group| {
-            group.files.retain(|file| file.is_retired);
+            group.files.retain(|file| versions.contains(&file.get_version()));
             !group.is_ignored
         });
         state

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use itertools::Itertools;
 
+use super::day_columns::DayColumns;
 use super::remembered_files::{RememberedFile, list_directory_values};
 use super::{FileStatistics, Part, PositionKeys, PromotedPart, RememberedFiles, TableState, iterate_keys};
 use crate::tables::deleted_rows::FileDeletions;
@@ -98,7 +99,7 @@ impl TableState {
         self.promoted_parts.iter().flat_map(|part| &part.sources).map(|indexed| &indexed.layout)
     }
 
-    /// The files of one partition directory share their ranges, which take several hundred bytes.
+    /// The files of one partition directory and day share their ranges, which take several hundred bytes.
     fn remember_changed_files(
         &mut self,
         deletions: &FileDeletions,
@@ -107,13 +108,17 @@ impl TableState {
     ) -> Result<()> {
         let files = self.iterate_listed_files();
         let files = files.filter(|file| deletions.contains_key(&file.key) && file.deleted_rows.is_none());
-        let files = files.map(|file| (list_directory_values(&self.columns, &file.key), file)).collect_vec();
+        let days = DayColumns::new(self, &self.columns, order, None);
+        let locate_rows = |key| -> Result<_> {
+            Ok((list_directory_values(&self.columns, key), statistics.list_boundary_dates(key, &days)?))
+        };
+        let files: Vec<_> = files.map(|file| locate_rows(&file.key).map(|values| (values, file))).try_collect()?;
         let describe_group = |group: &[(_, &DataFile)]| -> Result<_> {
             let remember_file = |(_, file): &(_, &DataFile)| RememberedFile::new(&file.key, &file.etag, false);
             let ranges = statistics.compute_ranges(group.iter().map(|(_, file)| file.key.as_str()), order)?;
             Ok(RememberedFiles { files: group.iter().map(remember_file).collect(), ranges, is_ignored: false })
         };
-        let groups = files.chunk_by(|(left, _), (right, _)| !left.is_empty() && left == right);
+        let groups = files.chunk_by(|(left, _), (right, _)| !left.0.is_empty() && left == right);
         let groups: Vec<_> = groups.map(describe_group).try_collect()?;
         self.remembered_files.extend(groups);
         Ok(())

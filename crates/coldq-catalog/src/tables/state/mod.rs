@@ -11,6 +11,7 @@
 //!    names it.
 
 mod column_inference;
+mod day_columns;
 mod decisions;
 mod deletion;
 mod interpretation;
@@ -43,7 +44,7 @@ pub(crate) use self::stored_form::StateMessage;
 use crate::{DataFile, IndexedFile, Result, TableColumn};
 
 /// The order of a part's rows. Names are those of the table's columns.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, prost::Message)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize, prost::Message)]
 pub struct TableOrder {
     #[prost(string, repeated, tag = "1")]
     pub partition_columns: Vec<String>,

@@ -19,6 +19,8 @@ type FileContents<'a> = (&'a str, Vec<Option<&'a str>>);
 pub(super) struct AbsentFile<'a> {
     pub version: FileVersion<'a>,
     pub deleted_rows: Option<&'a Bytes>,
+    /// If false, an earlier listing lacked it, and the table does not have its rows.
+    pub is_base_file: bool,
 }
 
 /// The base files that a listing lacks, and those with a bitmap that an earlier listing lacked.
@@ -37,10 +39,11 @@ impl<'a> AbsentFiles<'a> {
         let remembered_files = state.iterate_remembered_files().filter(|file| file.deleted_rows.is_some());
         let base_files = state.iterate_listed_files().filter(|file| !listed_versions.contains(&file.get_version()));
         let mut absent_files = Self { columns: &state.columns, unmatched_files: HashMap::new(), moves: Vec::new() };
-        for (version @ (key, etag), bitmap) in (remembered_files.map(|file| (file.get_version(), &file.deleted_rows)))
-            .chain(base_files.map(|file| (file.get_version(), &file.deleted_rows)))
+        for (version @ (key, etag), bitmap, is_base_file) in (remembered_files
+            .map(|file| (file.get_version(), &file.deleted_rows, false)))
+        .chain(base_files.map(|file| (file.get_version(), &file.deleted_rows, true)))
         {
-            let file = AbsentFile { version, deleted_rows: bitmap.as_ref().filter(|_| has_deletions) };
+            let file = AbsentFile { version, deleted_rows: bitmap.as_ref().filter(|_| has_deletions), is_base_file };
             let contents = absent_files.describe_contents(key, etag);
             absent_files.unmatched_files.entry(contents).or_default().push(file);
         }
@@ -52,13 +55,13 @@ impl<'a> AbsentFiles<'a> {
         (etag, columns.map(|column| find_directory_value(key, &column.name)).collect())
     }
 
-    /// Returns a file that `object` replaces, and that no other object does.
-    pub fn match_object(&mut self, object: &'a ObjectSummary) -> Option<AbsentFile<'a>> {
+    /// Returns a file that `object` replaces, and that no other object does. Unless `may_return`, it is a base file.
+    pub fn match_object(&mut self, object: &'a ObjectSummary, may_return: bool) -> Option<AbsentFile<'a>> {
         if self.unmatched_files.is_empty() {
             return None;
         }
         let contents = self.describe_contents(&object.key, &object.etag);
-        let file = self.unmatched_files.get_mut(&contents)?.pop()?;
+        let file = self.unmatched_files.get_mut(&contents)?.pop_if(|file| file.is_base_file || may_return)?;
         self.moves.push((file, &object.key));
         Some(file)
     }

@@ -1,6 +1,7 @@
 //! Decides from directories and column bounds whether two files may have the same rows, or rows of the same day.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Scalar, make_comparator};
@@ -10,16 +11,15 @@ use arrow::datatypes::{DataType, Date32Type, Int64Type};
 use bytes::Bytes;
 use itertools::Itertools;
 
+use super::day_columns::{DayColumns, is_date_or_timestamp};
 use super::promotion::convert_to_partition_values;
 use super::remembered_files::list_directory_values;
 use crate::columns::conversion::cast_or_null;
 use crate::{ColumnStatistics, Containers, Result, TableColumn, TableOrder, decode_arrays, encode_arrays};
 
-/// The last words of the names of partition columns that have a day, or else a year or a month, in any type.
-const DAY_WORDS: [&str; 7] = ["date", "day", "d", "dt", "ds", "ymd", "yyyymmdd"];
-const YEAR_OR_MONTH_WORDS: [&str; 4] = ["year", "month", "y", "m"];
-/// September 2001 in seconds. A time in any smaller unit is greater.
-const MIN_EPOCH_TIME: i64 = 1_000_000_000;
+/// The seconds from September 2001 to 2100.
+const EPOCH_SECONDS: Range<i64> = 1_000_000_000..4_102_444_800;
+const DATE_NUMBERS: Range<i64> = 20_000_101..21_000_000;
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct ColumnRange {
@@ -50,13 +50,23 @@ pub(super) struct ComparedFiles<'a> {
 }
 
 /// The columns in which two files are compared. They overlap if they do in all of `required_columns`, and in one of
-/// `alternative_columns` that has values in both, if there is one.
+/// `alternative_columns` that has values in both. If there is none, `fallback_columns` take their place.
+#[derive(Default)]
 pub(super) struct OverlapRule<'a> {
     required_columns: Vec<&'a TableColumn>,
     alternative_columns: Vec<&'a TableColumn>,
-    /// If true, a timestamp stands for its UTC date.
+    fallback_columns: Vec<&'a TableColumn>,
+    /// If true, an integer in `alternative_columns` counts even if it is no epoch time.
+    is_declared: bool,
+    /// If true, files do not overlap unless an alternative column shows it.
+    is_unknown_disjoint: bool,
+    /// If true, a time stands for its UTC date.
     compares_dates: bool,
 }
+
+/// For files that may have rows of the same day, at any time of it and in any other partition, such as an exchange. Any
+/// one of the rules suffices.
+pub(super) struct DayRule<'a>(Vec<OverlapRule<'a>>);
 
 /// The members of the two sides of a comparison that overlap some member of the other side.
 #[derive(Default)]
@@ -65,45 +75,19 @@ pub(super) struct Overlap {
     pub file_indices: Vec<usize>,
 }
 
-fn is_date_or_timestamp(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Date32 | DataType::Timestamp(..))
-}
-
 fn may_have_nulls(statistics: &ColumnStatistics, index: usize) -> bool {
     statistics.null_counts.is_null(index) || statistics.null_counts.value(index) > 0
 }
 
 impl TableColumn {
-    fn is_named_in(&self, names: &[String]) -> bool {
-        names.iter().any(|name| name.eq_ignore_ascii_case(&self.name))
-    }
-
-    /// Returns true if the column partitions the table, and one of `words` ends its name, as in `trade_day` or `tradeDay`.
-    fn is_calendar_partition(&self, words: &[&str], order: &TableOrder) -> bool {
-        let last_word = self.name.rsplit('_').next().unwrap_or_default();
-        let capitalized_word = last_word.rfind(char::is_uppercase).filter(|&index| index + 1 < last_word.len());
-        let endings = [last_word, &last_word[capitalized_word.unwrap_or(0)..]];
-        (self.is_partition || self.is_named_in(&order.partition_columns))
-            && words.iter().cartesian_product(endings).any(|(word, ending)| word.eq_ignore_ascii_case(ending))
-    }
-
-    fn has_days(&self, order: &TableOrder) -> bool {
-        is_date_or_timestamp(&self.data_type) || self.is_calendar_partition(&DAY_WORDS, order)
-    }
-
-    fn may_have_epoch_times(&self, order: &TableOrder) -> bool {
-        matches!(self.data_type, DataType::Int64 | DataType::UInt64) && self.is_named_in(&order.sort_columns)
-    }
-
     fn is_leading_sort_column(&self, order: &TableOrder) -> bool {
         order.sort_columns.first().is_some_and(|name| name.eq_ignore_ascii_case(&self.name))
     }
 
     /// Returns true if a table remembers this column's range in the sources of a part with `order`.
     pub(crate) fn has_remembered_range(&self, order: &TableOrder) -> bool {
-        self.is_partition
+        self.partitions_table(order)
             || is_date_or_timestamp(&self.data_type)
-            || self.is_named_in(&order.partition_columns)
             || self.is_leading_sort_column(order)
             || self.may_have_epoch_times(order)
     }
@@ -131,17 +115,50 @@ impl FileStatistics {
 
     /// Returns true if in a sort column of `order`, the values of one of the files with `keys` end where those of the other
     /// start, and the two have more than that one value. A writer that splits sorted rows at a row count gives such files.
+    ///
+    /// If one file has only that value, the other may be its correction, so they must differ in another column as well.
     pub(super) fn are_consecutive_files(&self, keys: [&str; 2], order: &TableOrder) -> bool {
         let [Some(&left), Some(&right)] = keys.map(|key| self.indices.get(key)) else { return false };
         let (left, right) = (left as usize, right as usize);
-        let columns = self.columns.iter().zip(&self.containers.columns);
-        columns.filter(|(column, _)| column.is_named_in(&order.sort_columns)).any(|(_, statistics)| {
-            let ColumnStatistics { minimums, maximums, .. } = statistics;
+        let mut comparisons = Vec::new();
+        for (column, ColumnStatistics { minimums, maximums, .. }) in self.columns.iter().zip(&self.containers.columns) {
             let has_bounds = [left, right].iter().all(|&index| minimums.is_valid(index) && maximums.is_valid(index));
-            has_bounds
-                && make_comparator(maximums, minimums, SortOptions::default())
-                    .is_ok_and(|compare| compare(left, right).is_le() != compare(right, left).is_le())
+            if let Ok(compare) = make_comparator(maximums, minimums, SortOptions::default())
+                && has_bounds
+            {
+                let has_equal_bounds =
+                    [minimums, maximums].map(|bounds| bounds.slice(left, 1) == bounds.slice(right, 1));
+                comparisons.push((column, compare, has_equal_bounds == [true; 2]));
+            }
+        }
+        let (sort_comparisons, other_comparisons): (Vec<_>, Vec<_>) =
+            comparisons.into_iter().partition(|(column, ..)| column.is_named_in(&order.sort_columns));
+        let mut time_comparisons = other_comparisons.iter().filter(|(column, ..)| !column.partitions_table(order));
+        // A load time differs between deliveries too, so all times must differ.
+        let differs_elsewhere = match sort_comparisons.len() {
+            1 => time_comparisons.clone().next().is_some() && time_comparisons.all(|(.., is_equal)| !is_equal),
+            _ => sort_comparisons.iter().filter(|(.., is_equal)| !is_equal).count() > 1,
+        };
+        sort_comparisons.iter().any(|(_, compare, _)| {
+            compare(left, right).is_le() != compare(right, left).is_le()
+                && (differs_elsewhere || compare(left, left).is_gt() && compare(right, right).is_gt())
         })
+    }
+
+    /// Returns the UTC dates of the bounds of the file with `key`, in each candidate of `days` that has times.
+    pub(super) fn list_boundary_dates(&self, key: &str, days: &DayColumns<'_>) -> Result<Vec<Option<i64>>> {
+        let (index, mut dates) = (self.indices[key] as usize, Vec::new());
+        for (column, statistics) in self.columns.iter().zip(&self.containers.columns) {
+            if column.is_partition || !days.candidates.iter().any(|candidate| candidate.name == column.name) {
+                continue;
+            }
+            for bounds in [&statistics.minimums, &statistics.maximums] {
+                let bound = cast_or_null(&convert_to_partition_values(&bounds.slice(index, 1))?, &DataType::Int64)?;
+                let number = bound.as_primitive::<Int64Type>().iter().flatten().next();
+                dates.push(if column.has_days(days.order) { number } else { number.and_then(convert_epoch_time) });
+            }
+        }
+        Ok(dates)
     }
 
     /// Returns the known ranges of the files with `keys`, which are those of a part with `order`.
@@ -174,11 +191,16 @@ impl FileStatistics {
 impl ColumnRange {
     fn has_epoch_times(&self) -> Result<bool> {
         let minimum = cast_or_null(&decode_arrays(&self.bounds)?[0], &DataType::Int64)?;
-        Ok(minimum.as_primitive::<Int64Type>().iter().flatten().any(|value| value >= MIN_EPOCH_TIME))
+        Ok(minimum.as_primitive::<Int64Type>().iter().flatten().any(|value| convert_epoch_time(value).is_some()))
     }
 
-    /// Returns for each container in `statistics` true if none of its non-null values is in this range.
-    fn find_disjoint_containers(&self, statistics: &ColumnStatistics, compares_dates: bool) -> Result<Vec<bool>> {
+    /// Returns for each container in `statistics` true if none of its non-null values is in this range of `column`.
+    fn find_disjoint_containers(
+        &self,
+        column: &TableColumn,
+        statistics: &ColumnStatistics,
+        compares_dates: bool,
+    ) -> Result<Vec<bool>> {
         let (bounds, new_type) = (decode_arrays(&self.bounds)?, statistics.minimums.data_type());
         let types = [bounds[0].data_type(), new_type];
         // Any other conversion may change the order of the values.
@@ -191,7 +213,11 @@ impl ColumnRange {
         let convert_values = |values: &ArrayRef| {
             let values = cast_or_null(values, new_type)?;
             match compares_dates {
-                true if new_type.is_integer() => convert_epoch_times_to_days(&values),
+                true if new_type.is_integer() => {
+                    let numbers = cast_or_null(&values, &DataType::Int64)?;
+                    let convert_number = |number| convert_number_to_day(column, number);
+                    Ok(Arc::new(numbers.as_primitive::<Int64Type>().unary::<_, Int64Type>(convert_number)) as ArrayRef)
+                }
                 true => convert_to_partition_values(&values),
                 false => Ok(values),
             }
@@ -211,11 +237,17 @@ impl ColumnRange {
     }
 }
 
-/// The magnitude of each time shows its unit: seconds, milliseconds, microseconds or nanoseconds.
-fn convert_epoch_times_to_days(times: &ArrayRef) -> Result<ArrayRef> {
-    let convert_time =
-        |time: i64| time / 1000_i64.pow(time.max(MIN_EPOCH_TIME).ilog10().saturating_sub(8) / 3) / 86_400;
-    Ok(Arc::new(cast_or_null(times, &DataType::Int64)?.as_primitive::<Int64Type>().unary::<_, Int64Type>(convert_time)))
+/// Returns the UTC day of `time`, if it is a time in seconds, milliseconds, microseconds or nanoseconds.
+fn convert_epoch_time(time: i64) -> Option<i64> {
+    let mut seconds = (0..4).map(|exponent| time / 1000_i64.pow(exponent));
+    seconds.find(|seconds| EPOCH_SECONDS.contains(seconds)).map(|seconds| seconds / 86_400)
+}
+
+/// Returns one number for all values of `column` in a day. A directory may have an hour after its date: `dt=2026010509`.
+fn convert_number_to_day(column: &TableColumn, number: i64) -> i64 {
+    let mut dates = (1..4).map(|exponent| number / 100_i64.pow(exponent));
+    let date = dates.find(|date| column.is_partition && DATE_NUMBERS.contains(date));
+    date.or_else(|| convert_epoch_time(number)).unwrap_or(number)
 }
 
 fn find_range<'a>(ranges: &'a [ColumnRange], column: &TableColumn) -> Option<&'a ColumnRange> {
@@ -229,104 +261,116 @@ impl ComparedFiles<'_> {
     }
 }
 
-impl<'a> OverlapRule<'a> {
-    /// For files that may have the same rows. Any timestamp may be the time of a delivery, which the next delivery of the
-    /// same rows changes. So only one that the directories or `order` use can show by itself that two files differ.
-    pub fn for_rows(columns: &'a [TableColumn], order: &TableOrder) -> Self {
-        let is_required = |column: &&TableColumn| {
-            column.is_partition
-                || column.is_named_in(&order.partition_columns)
-                || is_date_or_timestamp(&column.data_type) && column.is_named_in(&order.sort_columns)
-        };
-        let (mut required_columns, mut alternative_columns): (Vec<_>, Vec<_>) = columns.iter().partition(is_required);
-        let has_required_time = required_columns.iter().any(|column| column.has_days(order));
-        let is_compared = !has_required_time && alternative_columns.iter().any(|column| column.has_days(order));
-        alternative_columns
-            .retain(|column| is_compared && (column.has_days(order) || column.may_have_epoch_times(order)));
-        if required_columns.is_empty() && alternative_columns.is_empty() {
-            required_columns.extend(columns.iter().filter(|column| column.is_leading_sort_column(order)));
+impl<'a> DayRule<'a> {
+    /// In a table without any candidate, all files may be of one day.
+    pub fn new(days: &DayColumns<'a>) -> Self {
+        let (partition_columns, other_columns): (Vec<_>, Vec<_>) =
+            days.candidates.iter().copied().partition(|column| column.partitions_table(days.order));
+        let create_rule =
+            |column| OverlapRule { required_columns: days.list_calendar_columns(column), ..OverlapRule::default() };
+        let mut rules = partition_columns.into_iter().map(create_rule).collect_vec();
+        // An integer may be no time, and then must not relate all files beside a partition that has the day.
+        let may_be_unknown = rules.is_empty()
+            || other_columns.iter().any(|column| column.has_days(days.order) || column.has_time_name());
+        if may_be_unknown || !other_columns.is_empty() {
+            let rule = OverlapRule::for_alternatives(days, other_columns);
+            rules.push(OverlapRule { is_unknown_disjoint: !may_be_unknown, ..rule });
         }
-        Self { required_columns, alternative_columns, compares_dates: false }
+        Self(rules.into_iter().map(|rule| OverlapRule { compares_dates: true, ..rule }).collect())
     }
 
-    /// For files that may have rows of the same day, at any time of it and in any other partition, such as an exchange.
-    /// Any one of the rules suffices, since another date, such as an expiry, differs within a day.
-    pub fn for_days(columns: &'a [TableColumn], order: &TableOrder) -> Vec<Self> {
-        let create_rule = |required_columns, alternative_columns| Self {
-            required_columns,
-            alternative_columns,
-            compares_dates: true,
-        };
-        let Self { required_columns, alternative_columns, .. } = Self::for_rows(columns, order);
-        let is_typed = |column: &&TableColumn| is_date_or_timestamp(&column.data_type);
-        let select_with_calendar = |day_column: &'a TableColumn| {
-            let is_kept = |column: &&TableColumn| {
-                !is_typed(&day_column) && column.is_calendar_partition(&YEAR_OR_MONTH_WORDS, order)
-            };
-            required_columns.iter().copied().filter(is_kept).chain([day_column]).collect_vec()
-        };
-        let day_columns = required_columns.iter().copied().filter(|column| column.has_days(order));
-        let mut rules = day_columns.map(|day| create_rule(select_with_calendar(day), Vec::new())).collect_vec();
-        if !required_columns.iter().any(is_typed) && columns.iter().any(|column| is_typed(&column)) {
-            let epoch_columns = alternative_columns.iter().copied().filter(|column| !is_typed(column));
-            rules.push(create_rule(Vec::new(), columns.iter().filter(is_typed).chain(epoch_columns).collect()));
+    /// Returns the rule for files whose ranges are not known yet, which only directories can separate.
+    pub fn ignore_ranges(mut self) -> Self {
+        self.0.iter_mut().for_each(|rule| rule.is_unknown_disjoint = false);
+        self
+    }
+
+    /// See [`OverlapRule::find_overlap`]. An index may occur several times.
+    pub fn find_overlap(&self, keys: &[&str], ranges: &[ColumnRange], files: &ComparedFiles<'_>) -> Result<Overlap> {
+        let mut overlap = Overlap::default();
+        for rule in &self.0 {
+            let Overlap { key_indices, file_indices } = rule.find_overlap(keys, ranges, files)?;
+            overlap.key_indices.extend(key_indices);
+            overlap.file_indices.extend(file_indices);
         }
-        if rules.is_empty() {
-            rules.push(create_rule(required_columns, alternative_columns));
+        Ok(overlap)
+    }
+}
+
+impl<'a> OverlapRule<'a> {
+    fn for_alternatives(days: &DayColumns<'a>, alternative_columns: Vec<&'a TableColumn>) -> Self {
+        let (fallback_columns, is_declared) = (days.list_fallback_columns(), days.is_declared);
+        Self { alternative_columns, fallback_columns, is_declared, ..Self::default() }
+    }
+
+    /// For files that may have the same rows. Any timestamp may be the time of a delivery, which the next delivery of the
+    /// same rows changes. So only the day column, or one that the directories or the order use, shows that two files differ.
+    pub fn for_rows(days: &DayColumns<'a>) -> Self {
+        let DayColumns { columns, order, candidates, .. } = days;
+        let is_required = |column: &&TableColumn| {
+            column.partitions_table(order)
+                || is_date_or_timestamp(&column.data_type) && column.is_named_in(&order.sort_columns)
+        };
+        let mut required_columns = columns.iter().filter(is_required).collect_vec();
+        if candidates.iter().any(is_required) {
+            return Self { required_columns, ..Self::default() };
+        } else if required_columns.is_empty() && !days.is_declared && !candidates.iter().any(|day| day.has_days(order))
+        {
+            required_columns.extend(columns.iter().filter(|column| column.is_leading_sort_column(order)));
         }
-        rules
+        Self { required_columns, ..Self::for_alternatives(days, candidates.clone()) }
     }
 
     /// For files that may have only the same rows, which then overlap in every sort column too.
-    pub fn for_deliveries(columns: &'a [TableColumn], order: &TableOrder) -> Self {
-        let mut rule = Self::for_rows(columns, order);
-        rule.required_columns.extend(columns.iter().filter(|column| column.is_named_in(&order.sort_columns)));
+    pub fn for_deliveries(days: &DayColumns<'a>) -> Self {
+        let mut rule = Self::for_rows(days);
+        rule.required_columns.extend(days.columns.iter().filter(|column| column.is_named_in(&days.order.sort_columns)));
         rule
     }
 
-    /// For files that may have the same bytes, in any directories. Returns `None` unless `ranges` has a date or a timestamp
-    /// that files store, since the next day's file may then differ only in its directory.
+    /// For files that may have the same bytes, in any directories. Returns `None` unless `ranges` has a time that files
+    /// store, since the next day's file may then differ only in its directory.
     pub fn for_copies(columns: &'a [TableColumn], ranges: &[ColumnRange]) -> Option<Self> {
         let is_compared = |column: &&TableColumn| {
-            !column.is_partition && is_date_or_timestamp(&column.data_type) && find_range(ranges, column).is_some()
+            let has_times = |range: &ColumnRange| {
+                is_date_or_timestamp(&column.data_type)
+                    || column.data_type.is_integer() && range.has_epoch_times().unwrap_or(false)
+            };
+            !column.is_partition && find_range(ranges, column).is_some_and(has_times)
         };
         let required_columns = columns.iter().filter(is_compared).collect_vec();
-        let rule = Self { required_columns, alternative_columns: Vec::new(), compares_dates: false };
-        (!rule.required_columns.is_empty()).then_some(rule)
-    }
-
-    /// Returns the names of the columns of which a stored order would choose one.
-    pub fn list_ambiguous_names(&self) -> Vec<String> {
-        let columns = self.alternative_columns.iter().filter(|_| self.alternative_columns.len() > 1);
-        columns.map(|column| column.name.clone()).collect()
+        (!required_columns.is_empty()).then(|| Self { required_columns, ..Self::default() })
     }
 
     /// Returns the indices of those `files` that overlap `ranges`.
     fn compare_ranges(&self, ranges: &[ColumnRange], files: &ComparedFiles<'_>) -> Result<Vec<usize>> {
-        let find_both = |column: &&TableColumn| find_range(ranges, column).zip(files.find_statistics(column));
+        let find_both =
+            |&column: &&'a TableColumn| Some((column, find_range(ranges, column)?, files.find_statistics(column)?));
         let mut indices = (0..files.keys.len()).collect_vec();
-        for (range, statistics) in self.required_columns.iter().filter_map(find_both) {
-            let compares_dates = self.compares_dates && !statistics.minimums.data_type().is_integer();
-            let is_disjoint = range.find_disjoint_containers(statistics, compares_dates)?;
+        for (column, range, statistics) in self.required_columns.iter().filter_map(find_both) {
+            let is_disjoint = range.find_disjoint_containers(column, statistics, self.compares_dates)?;
             indices.retain(|&index| !is_disjoint[index] || range.may_have_nulls && may_have_nulls(statistics, index));
         }
         // Each is `None` until a column has values on both sides.
         let mut has_overlap = vec![None; files.keys.len()];
-        for (range, statistics) in self.alternative_columns.iter().filter_map(find_both) {
-            // A small integer, such as the number of a symbol, overlaps on every day.
-            if statistics.minimums.data_type().is_integer() && !range.has_epoch_times()? {
-                continue;
-            }
-            let is_disjoint = range.find_disjoint_containers(statistics, self.compares_dates)?;
-            let has_values = |index: usize| {
-                statistics.null_counts.is_null(index)
-                    || statistics.null_counts.value(index) < files.containers.row_counts[index]
-            };
-            for &index in indices.iter().filter(|&&index| has_values(index)) {
-                has_overlap[index] = has_overlap[index].max(Some(!is_disjoint[index]));
+        for (columns, is_declared) in [(&self.alternative_columns, self.is_declared), (&self.fallback_columns, false)] {
+            let undecided_indices = indices.iter().copied().filter(|&index| has_overlap[index].is_none()).collect_vec();
+            for (column, range, statistics) in columns.iter().filter_map(find_both) {
+                // Any other integer, such as the number of a symbol, overlaps on every day.
+                if !is_declared && statistics.minimums.data_type().is_integer() && !range.has_epoch_times()? {
+                    continue;
+                }
+                let is_disjoint = range.find_disjoint_containers(column, statistics, self.compares_dates)?;
+                let has_values = |index: usize| {
+                    statistics.null_counts.is_null(index)
+                        || statistics.null_counts.value(index) < files.containers.row_counts[index]
+                };
+                for &index in undecided_indices.iter().filter(|&&index| has_values(index)) {
+                    has_overlap[index] = has_overlap[index].max(Some(!is_disjoint[index]));
+                }
             }
         }
-        indices.retain(|&index| has_overlap[index] != Some(false));
+        indices.retain(|&index| has_overlap[index].unwrap_or(!self.is_unknown_disjoint));
         Ok(indices)
     }
 
@@ -356,9 +400,15 @@ impl<'a> OverlapRule<'a> {
             return Ok(overlap);
         }
         let columns = self.list_directory_columns(ranges)?;
-        let key_groups = (0..keys.len()).into_group_map_by(|&index| list_directory_values(&columns, keys[index]));
-        let file_groups =
-            file_indices.into_iter().into_group_map_by(|&index| list_directory_values(&columns, files.keys[index]));
+        let list_values = |key| {
+            let convert_value = |(column, value): (&TableColumn, Option<String>)| {
+                let number = value.as_ref().filter(|_| self.compares_dates).and_then(|value| value.parse().ok());
+                number.map(|number| convert_number_to_day(column, number).to_string()).or(value)
+            };
+            columns.iter().zip(list_directory_values(&columns, key)).map(convert_value).collect_vec()
+        };
+        let key_groups = (0..keys.len()).into_group_map_by(|&index| list_values(keys[index]));
+        let file_groups = file_indices.into_iter().into_group_map_by(|&index| list_values(files.keys[index]));
         let may_be_equal = |left: &[Option<String>], right: &[Option<String>]| {
             left.iter().zip(right).all(|(left, right)| left.is_none() || right.is_none() || left == right)
         };

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use itertools::Itertools;
 
+use super::day_columns::DayColumns;
 use super::named_files::NamedFiles;
-use super::overlap::OverlapRule;
+use super::overlap::{ComparedFiles, DayRule, OverlapRule};
 use super::{FileStatistics, PartSelection, TableState, iterate_keys};
 use crate::listing::key_matcher::{KeyMatcher, has_parquet_extension};
-use crate::{CatalogError, DataFile, IndexedFile, Result, TableOrder};
+use crate::{CatalogError, DataFile, IndexedFile, Result, TableOrder, TableSettings};
 
 fn get_directory(key: &str) -> &str {
     key.rsplit_once('/').map_or("", |(directory, _)| directory)
@@ -34,6 +35,15 @@ pub(crate) struct SimilarSources<'a> {
 }
 
 impl TableState {
+    fn find_day_columns<'a>(
+        &'a self,
+        orders: impl Iterator<Item = &'a TableOrder>,
+        settings: &TableSettings,
+    ) -> HashMap<&'a TableOrder, DayColumns<'a>> {
+        let find_columns = |order| DayColumns::new(self, &self.columns, order, settings.day_column.as_deref());
+        orders.unique().map(|order| (order, find_columns(order))).collect()
+    }
+
     /// Returns the listed sources of the parts at `part_indices` that may be several deliveries of the same rows, without
     /// those in `accepted_names`.
     pub(crate) fn group_similar_sources(
@@ -60,10 +70,17 @@ impl TableState {
 
     /// Fails if two files of one of `groups` overlap. `statistics` describes those that are readable. Of any other file only
     /// the directories are known, and it is compared only with readable ones.
-    pub(crate) fn check_deliveries(&self, groups: &[SimilarSources<'_>], statistics: &FileStatistics) -> Result<()> {
+    pub(crate) fn check_deliveries(
+        &self,
+        groups: &[SimilarSources<'_>],
+        statistics: &FileStatistics,
+        settings: &TableSettings,
+    ) -> Result<()> {
+        let days_by_order = self.find_day_columns(groups.iter().map(|group| group.order), settings);
         let mut repeated_keys = HashSet::new();
         for SimilarSources { files, order } in groups {
-            let (rule, keys) = (OverlapRule::for_deliveries(&self.columns, order), files.iter().map(|file| &*file.key));
+            let (rule, keys) =
+                (OverlapRule::for_deliveries(&days_by_order[order]), files.iter().map(|file| &*file.key));
             let is_readable = |key: &&str| statistics.indices.contains_key(*key);
             let readable_files = statistics.select_files(keys.clone().filter(is_readable))?;
             for key in keys {
@@ -83,14 +100,15 @@ impl TableState {
         Err(CatalogError::RepeatedDeliveries(repeated_keys.into_iter().sorted().map(str::to_owned).collect()))
     }
 
-    /// Returns the `objects` of `url` that no refresh has seen, and that have the directory or the ETag of one of
-    /// `deleted_sources`.
+    /// Returns the `objects` of `url` that no refresh has seen, and that have the ETag of one of `deleted_sources`, or
+    /// may be of its day by their directories.
     pub(crate) fn list_related_new_objects<'a>(
         &self,
         url: &ObjectLocation,
         deleted_sources: &HashMap<usize, Vec<&DataFile>>,
         objects: &'a HashMap<String, ObjectSummary>,
-    ) -> Vec<&'a ObjectSummary> {
+        settings: &TableSettings,
+    ) -> Result<Vec<&'a ObjectSummary>> {
         let sources = deleted_sources.values().flatten().copied().collect_vec();
         let matcher = KeyMatcher::new(url, sources.first().map(|file| file.key.as_str()));
         let retired_files = self.iterate_remembered_files().filter(|file| file.is_retired);
@@ -100,7 +118,15 @@ impl TableState {
         let new_objects = objects.values().filter(|ObjectSummary { key, etag, .. }| {
             matcher.is_candidate(key) && has_parquet_extension(key) && !known_versions.contains(&(key, etag))
         });
-        list_related_keys(&sources, new_objects).iter().map(|key| &objects[key]).collect()
+        let mut related_keys = list_related_keys(&sources, new_objects.clone());
+        let new_files = ComparedFiles { keys: new_objects.map(|object| &*object.key).collect(), ..Default::default() };
+        let orders = deleted_sources.keys().map(|&index| &self.parts[index].order);
+        let source_keys = sources.iter().map(|file| file.key.as_str()).collect_vec();
+        for days in self.find_day_columns(orders, settings).values() {
+            let indices = DayRule::new(days).ignore_ranges().find_overlap(&source_keys, &[], &new_files)?.file_indices;
+            related_keys.extend(indices.into_iter().map(|index| new_files.keys[index].to_owned()));
+        }
+        Ok(related_keys.iter().unique().map(|key| &objects[key]).collect())
     }
 
     /// `deleted_sources` has files by the index of their part. Returns for each such index the keys of the existing files
@@ -111,6 +137,7 @@ impl TableState {
         objects: &HashMap<String, ObjectSummary>,
         statistics: &FileStatistics,
         new_statistics: &FileStatistics,
+        settings: &TableSettings,
     ) -> Result<BTreeMap<usize, Vec<String>>> {
         let base_files = self.iterate_listed_files().filter(|file| file.row_count > 0);
         let base_keys = base_files.map(|file| file.key.clone()).filter(|key| objects.contains_key(key)).collect_vec();
@@ -120,17 +147,16 @@ impl TableState {
             self.describe_base_files(&base_keys, statistics)?,
             new_statistics.select_files(new_keys.map(String::as_str))?,
         ];
-        let mut replacements = BTreeMap::new();
+        let orders = deleted_sources.keys().map(|&index| &self.parts[index].order);
+        let (days_by_order, mut replacements) = (self.find_day_columns(orders, settings), BTreeMap::new());
         for (&index, sources) in deleted_sources {
             let (part, keys) = (&self.parts[index], sources.iter().map(|file| file.key.as_str()).collect_vec());
-            let rule = OverlapRule::for_rows(&self.columns, &part.order);
             let ranges = statistics.compute_ranges(iterate_keys(&part.files), &part.order)?;
             let copy_keys = sources.iter().filter_map(|file| keys_by_etag.get(&file.etag)).flatten();
             let mut related_keys = copy_keys.map(|&key| key.clone()).collect_vec();
-            // A new file of the same day may be a reissue that corrects the times.
-            let day_rules = OverlapRule::for_days(&self.columns, &part.order);
-            let day_comparisons = day_rules.iter().map(|rule| (rule, &candidates[1]));
-            for (rule, files) in candidates.iter().map(|files| (&rule, files)).chain(day_comparisons) {
+            // Any file of the same day may be a reissue that corrects the times.
+            let rule = DayRule::new(&days_by_order[&part.order]);
+            for files in &candidates {
                 let indices = rule.find_overlap(&keys, &ranges, files)?.file_indices;
                 related_keys.extend(indices.into_iter().map(|index| files.keys[index].to_owned()));
             }

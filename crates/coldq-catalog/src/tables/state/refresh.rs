@@ -35,6 +35,8 @@ pub struct RefreshChoices {
     pub retired_names: Vec<String>,
     /// The same for files to add although they match a remembered file. Only its own key or URL names a retired file.
     pub accepted_names: Vec<String>,
+    /// The column that says to which day a file belongs. The table stores it.
+    pub day_column: Option<String>,
 }
 
 /// The written files whose objects are not as recorded, by key: the new ETag of each, or `None` if it is damaged.
@@ -101,10 +103,9 @@ impl TableState {
                 }
             } else if !stays_retired
                 && retire_match != Some(NameMatch::Key)
-                && let Some(absent_file) = absent_files.match_object(object)
+                && let Some(absent_file) = absent_files.match_object(object, retire_match <= accept_match)
             {
-                let (old_key, old_etag) = absent_file.version;
-                if base_files.get(old_key).is_none_or(|old| old.file.etag != old_etag) {
+                if !absent_file.is_base_file {
                     let PendingDecisions { returned_keys, accepted_returned_keys, .. } = &mut decisions;
                     if accept_match.is_some() { accepted_returned_keys } else { returned_keys }.insert(key);
                 }

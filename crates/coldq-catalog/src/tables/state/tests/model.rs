@@ -270,7 +270,7 @@ impl Model {
             CatalogError::SourcesMissing { .. } => assert!(lacks_source),
             CatalogError::RetiredRowsReturned { .. } => assert!(repeats_file),
             CatalogError::SourcesArchived(_) => assert!(!archived_sources.is_empty()),
-            CatalogError::RetiredFilesUndecided(keys) => {
+            CatalogError::RetiredFilesUndecided { keys, .. } => {
                 assert!(keys.iter().all(|key| self.retired_files.iter().any(|file| file.0 == *key)));
             }
             CatalogError::RetirementRemovesRows(_) => assert_ne!(choices.missing_files, Some(MissingFiles::Drop)),
