@@ -8,7 +8,7 @@
 - Test: `two_directories_of_a_fork_do_not_outvote_the_third_in_a_stopped_cluster`.
 - Replaced test: `tests/stand_ins/test_index_histories.py` required that automatic rebuild. It now requires the wait, the node's name, no discarded replica, and the same rows once the directory is removed.
   A model that checked it noted that the store nodes' `index_id` could identify another cloud's directory, though not a restored one. That is unused: one rule covers both, at the cost above.
-  It also found that `cloud up` did not wait for its nodes' exit if it was stopped before it was ready. It now does.
+  It also found that `cloud up` did not wait for its nodes' exit if it was stopped before it was ready. It now does, [and only for theirs](early-stop-waited-for-an-inherited-child.md).
 
 ## Open: a group that was idle since the fork
 
@@ -18,8 +18,3 @@ The same three disks arise in one history, when one replica was down during thos
 
 Untried: store nodes could record each leader that they have used, and the group could wait if its longest log has a leader that none of them knows. That makes a restart depend on the store nodes,
 and makes a deliberate restore of another cloud's backup need a confirmation. The expected failure is `fork_of_an_idle_stopped_cluster_is_not_followed`.
-
-## Open: the early stop waits for every child
-
-A model tester found that this wait includes a child that `cloud up` has inherited from a shell, and then never ends (FXF1). It must wait only for the nodes' process IDs.
-`tests/known_issues/test_cloud_shutdown_issues.py` shows it. Its signal races with the start, so the default run omits it.

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import subprocess
 from collections import Counter
 from contextlib import ExitStack
 from random import Random
@@ -21,7 +22,7 @@ from harness.launcher import (
     send_event,
     start_scripted_cloud,
 )
-from harness.process import get_binary_path, run_coldq, start_server, wait_until
+from harness.process import build_environment, get_binary_path, run_coldq, start_server, wait_until
 
 
 def test_restart_keeps_the_endpoints_credentials_and_data(tmp_path):
@@ -85,6 +86,26 @@ def test_nodes_and_workers_end_with_cloud_up(tmp_path, signal_number):
 
         assert process.wait(timeout=60) == (-signal.SIGKILL if signal_number == signal.SIGKILL else 0)
         wait_until(lambda: not any(map(get_process_state, pids)), "every process has exited")
+
+
+@pytest.mark.parametrize("command_name", ["up", "join"])
+def test_cloud_that_is_stopped_early_does_not_wait_for_an_inherited_child(tmp_path, command_name):
+    """`join` never becomes ready, because the other hosts do not start."""
+    hosts = [f"127.{Random().randrange(64, 128)}.{Random().randrange(256)}.{index}" for index in (1, 2, 3)]
+    (tmp_path / "secret").write_text("a secret of more than 16 bytes")
+    join_arguments = ["--secret-file", tmp_path / "secret", "--hosts", ",".join(hosts), "--host", hosts[0]]
+    command = ["sh", "-c", 'sleep 600 & exec "$@"', "sh", get_binary_path(), "cloud", command_name]
+    command += ["--directory", tmp_path, "--profile", "zero-latency"]
+    command += ["--nodes", "3"] if command_name == "up" else join_arguments
+    with subprocess.Popen(command, env=build_environment(), start_new_session=True) as process:
+        try:
+            wait_until(lambda: any(tmp_path.glob("logs/*.log")), "the first node starts", interval_seconds=0.001)
+
+            process.terminate()
+
+            assert process.wait(timeout=60) == 0
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

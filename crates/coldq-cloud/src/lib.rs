@@ -88,11 +88,7 @@ async fn serve_until_signal(start: impl Future<Output = anyhow::Result<RunningCl
     let mut stop_signal = futures::future::select(Box::pin(interrupt.recv()), Box::pin(terminate.recv()));
     let cloud = tokio::select! {
         cloud = start => cloud?,
-        _ = &mut stop_signal => {
-            // Dropping `start` has killed the nodes, which lock their directories until they exit.
-            while nix::sys::wait::wait().is_ok() {}
-            return Ok(());
-        }
+        _ = &mut stop_signal => return Ok(()),
     };
     let environment_path = cloud.get_environment_path();
     // A full disk under the log must not stop the cloud.

@@ -5,16 +5,17 @@ use std::process::Stdio;
 use std::sync::mpsc;
 
 use anyhow::Context;
+use nix::errno::Errno;
 use nix::sys::signal::Signal;
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::layout::NodeDescription;
 
-/// The processes are killed when this value is dropped or this process dies.
+/// The processes are killed when this value is dropped or this process dies. The drop returns when they have exited.
 pub(crate) struct NodeProcesses {
     pub pids: Vec<u32>,
     /// Each task reaps one node and describes its exit.
@@ -22,24 +23,40 @@ pub(crate) struct NodeProcesses {
     stop_token: CancellationToken,
     /// Keeps the spawning thread alive. When it ends, the kernel sends its children their death signal.
     _thread_guard: mpsc::Sender<()>,
+    /// It must be dropped after `_thread_guard`.
+    _exit_guard: ExitGuard,
+}
+
+/// Its drop waits for the exit of the nodes with these IDs, which lock their directories until then.
+struct ExitGuard(Vec<u32>);
+
+impl Drop for ExitGuard {
+    fn drop(&mut self) {
+        // Tokio reaps the nodes. The call fails with `ECHILD` for one that it has reaped already.
+        let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
+        for &pid in &self.0 {
+            while waitid(Id::Pid(Pid::from_raw(pid.cast_signed())), flags) == Err(Errno::EINTR) {}
+        }
+    }
 }
 
 impl NodeProcesses {
-    pub async fn spawn_nodes(nodes: &[NodeDescription]) -> anyhow::Result<Self> {
+    /// Blocks, so that no cancellation can leave a node without an owner.
+    pub fn spawn_nodes(nodes: &[NodeDescription]) -> anyhow::Result<Self> {
         let (thread_guard, guard_receiver) = mpsc::channel();
-        let (children_sender, children_receiver) = oneshot::channel();
+        let (children_sender, children_receiver) = mpsc::channel();
         let (runtime, thread_nodes) = (tokio::runtime::Handle::current(), nodes.to_vec());
         std::thread::Builder::new().name("node-parent".into()).spawn(move || {
             let _runtime_guard = runtime.enter();
             let _ = children_sender.send(thread_nodes.iter().map(spawn_node).collect::<anyhow::Result<Vec<_>>>());
             let _ = guard_receiver.recv();
         })?;
-        let children = children_receiver.await??;
-        let pids = children.iter().filter_map(Child::id).collect();
+        let children = children_receiver.recv()??;
+        let pids: Vec<_> = children.iter().filter_map(Child::id).collect();
         let stop_token = CancellationToken::new();
         let watch_child = |(child, node)| watch_node(child, node, stop_token.clone());
         let watchers = children.into_iter().zip(nodes.to_vec()).map(watch_child).collect();
-        Ok(Self { pids, watchers, stop_token, _thread_guard: thread_guard })
+        Ok(Self { pids: pids.clone(), watchers, stop_token, _thread_guard: thread_guard, _exit_guard: ExitGuard(pids) })
     }
 
     /// Describes the next node that exits.
@@ -67,7 +84,7 @@ fn spawn_node(node: &NodeDescription) -> anyhow::Result<Child> {
     unsafe {
         command.pre_exec(move || {
             nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
-            if Pid::parent() == parent_pid { Ok(()) } else { Err(nix::errno::Errno::ESRCH.into()) }
+            if Pid::parent() == parent_pid { Ok(()) } else { Err(Errno::ESRCH.into()) }
         });
     }
     command.spawn().with_context(|| format!("cannot start `{}`", node.command[0]))

@@ -94,7 +94,7 @@ impl RunningCloud {
         let loader_config = loader_environment.build_config()?;
 
         let nodes = layout.describe_local_nodes(options, &directory.path)?;
-        let mut processes = NodeProcesses::spawn_nodes(&nodes).await?;
+        let mut processes = NodeProcesses::spawn_nodes(&nodes)?;
         tokio::select! {
             result = wait_until_ready(layout, &nodes, &secret, &loader_config) => result?,
             description = processes.wait_for_exit() => bail!("{description}"),
