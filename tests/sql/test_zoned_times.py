@@ -179,6 +179,8 @@ def test_windows_keep_types_in_every_frame(clocks, function, frame):
 
 
 DAYS = "(SELECT *, DATE '2026-01-05' AS day FROM t)"
+ADDED_TIMES = "list_transform([clock], lambda x: day + x)"
+NESTED_TIMES = "list_transform([[1]], lambda x: list_transform(x, lambda y: day + (plain + to_hours(y))))"
 
 
 @pytest.mark.parametrize("setting", ["SET TimeZone = 'UTC';", NEW_YORK])
@@ -190,6 +192,9 @@ DAYS = "(SELECT *, DATE '2026-01-05' AS day FROM t)"
         f"SELECT day + clock, max(day) + min(clock) FROM {DAYS} GROUP BY day + clock",
         f"SELECT (SELECT day + clock), list_transform([clock], lambda x: day + x)[1] FROM {DAYS}",
         f"SELECT day + list_transform([clock], lambda x: x)[1], list_transform([plain], lambda x: day + x) FROM {DAYS}",
+        f"SELECT {ADDED_TIMES}[1] FROM {DAYS} GROUP BY {ADDED_TIMES}",
+        f"SELECT {ADDED_TIMES.replace('clock', 'plain')}[1], {ADDED_TIMES}[1] FROM {DAYS}",
+        f"SELECT {NESTED_TIMES}[1][1] FROM {DAYS} GROUP BY {NESTED_TIMES}",
         f"WITH c AS (SELECT day, max(clock) AS clock FROM {DAYS} GROUP BY day) SELECT c.day + d.clock FROM c, c d",
         f"SELECT column_type FROM (DESCRIBE SELECT day + clock FROM {DAYS})",
         f"SELECT count(*) FROM {DAYS} WHERE day + clock = TIMESTAMPTZ '2026-01-05 10:00:00+00'",

@@ -1,13 +1,14 @@
 //! What the binder asks the planner about UUIDs and zoned times, which it sees only as text and `TIME`.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
 use coldq_functions::types::TIME;
-use datafusion::common::Result;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use crate::overloads::Typed;
 
@@ -50,6 +51,8 @@ impl Default for TypeRules {
 pub(crate) struct AddedTimes {
     assumed_ids: BTreeSet<u64>,
     found_ids: RefCell<BTreeSet<u64>>,
+    /// For the generated name of each lambda parameter, a hash of the expressions that give it its values.
+    parameter_hashes: RefCell<HashMap<Column, u64>>,
     pub operand_count: Cell<usize>,
 }
 
@@ -74,9 +77,31 @@ impl AddedTimes {
             return Ok((time.clone(), false));
         }
         self.operand_count.update(|count| count + 1);
-        let id = BuildHasherDefault::<DefaultHasher>::default().hash_one(&time.expr);
+        let id = self.hash_values(&[time])?;
         let is_zoned = self.assumed_ids.contains(&id);
         Ok((time.apply("mark_added_time", [Typed::from_value(id), Typed::from_value(is_zoned)], TIME)?, is_zoned))
+    }
+
+    /// `parameter` of a lambda takes its values from `sources`.
+    pub fn register_parameter(&self, parameter: Column, sources: &[&Typed]) -> Result<()> {
+        let hash = self.hash_values(sources)?;
+        self.parameter_hashes.borrow_mut().insert(parameter, hash);
+        Ok(())
+    }
+
+    /// Hashes the sources of a lambda's parameter instead of its name, which differs between two equal lambdas.
+    fn hash_values(&self, values: &[&Typed]) -> Result<u64> {
+        let (parameter_hashes, mut hasher) = (self.parameter_hashes.borrow(), DefaultHasher::new());
+        let replace_parameter = |node: Expr| {
+            Ok(match node.try_as_col().and_then(|column| parameter_hashes.get(column)) {
+                Some(hash) => Transformed::yes(Expr::Column(Column::from_name(format!("#parameter {hash}")))),
+                None => Transformed::no(node),
+            })
+        };
+        for value in values {
+            value.expr.clone().transform_up(replace_parameter)?.data.hash(&mut hasher);
+        }
+        Ok(hasher.finish())
     }
 
     pub fn inspect_plan(&self, rules: &TypeRules, plan: LogicalPlan) {

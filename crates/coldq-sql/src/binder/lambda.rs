@@ -38,7 +38,8 @@ impl Scope<'_, '_> {
             _ => return Ok(None),
         };
         let list = convert_null_to_list(&list)?;
-        let parameters = [self.create_parameter(get_element_type(&list.data_type)?), self.create_parameter(BIGINT)];
+        let element = self.create_parameter(get_element_type(&list.data_type)?, &[&list])?;
+        let parameters = [element, self.create_parameter(BIGINT, &[])?];
         Ok(Some(match (name.trim_start_matches("list_").trim_start_matches("array_"), rest) {
             ("transform" | "apply" | COMPREHENSION_MARKER, []) => {
                 let element = self.bind_lambda_body(lambda, &parameters)?;
@@ -96,7 +97,7 @@ impl Scope<'_, '_> {
             Some(initial) => self.bind_expr(initial)?,
             None => resolver.extract_element(&list, &Typed::from_value(1))?,
         };
-        let mut parameters = [self.create_parameter(initial.data_type.clone()), element, position];
+        let mut parameters = [self.create_parameter(initial.data_type.clone(), &[&initial, &list])?, element, position];
         let mut body = self.bind_lambda_body(lambda, &parameters)?;
         let data_type = resolver.find_common_type([&parameters[0], &body])?;
         if data_type != parameters[0].data_type {
@@ -107,8 +108,11 @@ impl Scope<'_, '_> {
         call_with_body("list_reduce", &resolver.cast(&body, &data_type)?, &parameters, &arguments, data_type)
     }
 
-    fn create_parameter(&mut self, data_type: DataType) -> Typed {
-        Typed::from_column(self.binder.create_column("parameter"), data_type)
+    /// `sources` give the parameter its values.
+    fn create_parameter(&mut self, data_type: DataType, sources: &[&Typed]) -> Result<Typed> {
+        let column = self.binder.create_column("parameter");
+        self.resolver.added_times.register_parameter(column.clone(), sources)?;
+        Ok(Typed::from_column(column, data_type))
     }
 
     pub fn bind_lambda_body(&mut self, lambda: &LambdaFunction, values: &[Typed]) -> Result<Typed> {
