@@ -12,9 +12,7 @@
   and a `DELETE` removed other rows (FXD1, FXD2), and that a kept view outlived the parameterized one that it read (FXD3). The write also read a later version than its temporary table.
 - The second fix ran them for the session, and also inlined them in the write. Another model tester found that the two evaluations differ (FXE1): moving a random batch lost 24 of 100 rows.
   That needs only plain use, so it was undone. FXD3 stays fixed.
-- Open: FXD1 and FXD2. 75d8752 has them only in separate calls, and now one text has them too. The fix stays, since `CREATE TEMP TABLE saved AS FROM t; DELETE FROM t` kept no copy without it. The fix left to try is to store those types in results, as materialized views do.
-  Expected failures: `tests/client/test_temporary_table_issues.py`.
+- The first fix stays, since `CREATE TEMP TABLE saved AS FROM t; DELETE FROM t` kept no copy without it. Its regressions are fixed: [the lost types](temporary-table-lost-its-types.md)
+  (FXD1, FXD2, FXF8) and [the later version](write-after-a-temporary-table-lost-an-insertion.md) (FXF9).
 - Cost: a temporary table before a write runs as its own query. Running such a text twice needs `CREATE OR REPLACE`, as in DuckDB.
 - Tests: `test_write_reads_the_rows_that_a_temporary_table_of_its_text_keeps`, `test_settings_and_temporary_objects_outlast_a_write_in_their_text` and `test_listing_has_the_temporary_tables_of_the_open_transaction`.
-- Open, from a third model tester, and also new for one text: the stored `INTEGER` turns `coalesce(c, '007')` into 7 without an error (FXF8).
-  And `CREATE OR REPLACE TABLE` from the temporary table replaces an insertion that committed in between, which 75d8752 refused (FXF9; it has no test). The fix to try is an implicit transaction around such a text.

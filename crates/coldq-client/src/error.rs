@@ -49,6 +49,12 @@ pub enum ClientError {
     #[error("table `{0}` was changed by another statement meanwhile, so nothing was committed")]
     TableChanged(String),
 
+    #[error(
+        "{0} was changed after a temporary table or variable before the DELETE had read it, so no row was deleted; \
+         compute that again with the DELETE"
+    )]
+    DefinitionConflict(String),
+
     /// `number` is the last version that the refresh has committed.
     #[error(
         "the refresh of view `{name}` has committed dataset version {number}, and then stopped: {}",

@@ -199,7 +199,7 @@ impl Connection {
         let other_tables = other_tables.chain(file_tables.iter().map(|(_, table)| table));
         let reads_uuids = (catalog_tables.flat_map(|table| table.list_substitutions()))
             .chain(other_tables.flat_map(|table| table.list_substitutions()))
-            .any(|column| column.types.contains(&Some(SubstitutedType::Uuid)));
+            .any(|column| column.types.into_iter().flatten().any(SubstitutedType::is_uuid));
         let (mut tables, mut original_schemas) = (open_tables(&self.cloud.store, &version), BTreeMap::new());
         tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
         tables.extend(self.open_csv_tables(&references, options).await?);

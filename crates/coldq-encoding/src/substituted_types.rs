@@ -21,8 +21,16 @@ pub const UUID_TEXT_FIELD_ID: i32 = i32::MIN + 1;
 pub enum SubstitutedType {
     /// Represented by the text of [`format_uuid`], which has the same order.
     Uuid,
+    /// Like `Uuid`, but some values may be other text. Only a result has this type; a written file stores it as text.
+    UuidOrText,
     /// Represented by the time in UTC.
     ZonedTime,
+}
+
+impl SubstitutedType {
+    pub fn is_uuid(self) -> bool {
+        matches!(self, Self::Uuid | Self::UuidOrText)
+    }
 }
 
 /// Has an entry for each leaf of a column that [`is_substitute`], or none if the column has no substituted type.
@@ -43,6 +51,7 @@ pub fn list_leaf_substitutions(field: &Field) -> Vec<Option<SubstitutedType>> {
 pub fn get_substituted_types(field: &Field) -> SubstitutedTypes {
     let decode_type = |code| match code {
         'u' => Some(SubstitutedType::Uuid),
+        't' => Some(SubstitutedType::UuidOrText),
         'z' => Some(SubstitutedType::ZonedTime),
         _ => None,
     };
@@ -53,6 +62,7 @@ pub fn get_substituted_types(field: &Field) -> SubstitutedTypes {
 pub fn attach_substituted_types(field: Field, types: &[Option<SubstitutedType>]) -> Field {
     let encode_type = |substituted_type: &Option<SubstitutedType>| match substituted_type {
         Some(SubstitutedType::Uuid) => 'u',
+        Some(SubstitutedType::UuidOrText) => 't',
         Some(SubstitutedType::ZonedTime) => 'z',
         None => '-',
     };
@@ -96,7 +106,7 @@ fn encode_leaves(
 
 fn encode_leaf(leaf: &ArrayRef, substitution: Option<SubstitutedType>) -> Result<ArrayRef, ArrowError> {
     match (substitution, leaf.data_type()) {
-        (Some(SubstitutedType::Uuid), leaf_type) if leaf_type.is_string() => {
+        (Some(substituted_type), leaf_type) if substituted_type.is_uuid() && leaf_type.is_string() => {
             let texts = cast(leaf, &DataType::Utf8View)?;
             let uuids =
                 texts.as_string_view().iter().map(|text| text.map_or(Some(None), |text| parse_uuid(text).map(Some)));

@@ -71,7 +71,8 @@ pub struct SqlOptions {
     pub pivot_values: Vec<Vec<String>>,
     /// The value of `now()`, for a statement that is planned several times. The default is the current time.
     pub now_microseconds: Option<i64>,
-    /// The original schemas of tables whose files hold each interval as a struct of months, days and nanoseconds.
+    /// The original schemas of tables whose files hold each interval as a struct of months, days and nanoseconds, and
+    /// whose untyped NULLs are scanned as `INTEGER`s.
     pub original_schemas: BTreeMap<String, SchemaRef>,
     /// True if some table of the statement has UUIDs, so that two different texts may both equal one value.
     pub reads_uuids: bool,
@@ -86,6 +87,8 @@ pub struct SqlOptions {
     pub delete_target: Option<DeleteTarget>,
     /// True if the result is stored as a table or as files. It then has the query's row order even without `ORDER BY`.
     pub preserves_row_order: bool,
+    /// True if the result is a temporary table. Any other has the type `INTEGER` for a column of untyped NULLs.
+    pub keeps_untyped_nulls: bool,
 }
 
 impl SqlOptions {
@@ -118,6 +121,7 @@ impl Default for SqlOptions {
             insert_target: None,
             delete_target: None,
             preserves_row_order: false,
+            keeps_untyped_nulls: false,
         }
     }
 }

@@ -55,6 +55,12 @@ impl ReadSet {
         }
     }
 
+    pub fn add_reads(&mut self, other: Self) {
+        self.relation_names.extend(other.relation_names);
+        self.macro_names.extend(other.macro_names);
+        self.has_listing |= other.has_listing;
+    }
+
     /// Describes an object that a reader of this set would find changed in `new`.
     pub fn find_conflict(&self, old: &DatasetVersion, new: &DatasetVersion) -> Option<String> {
         let is_table_read = |name: &&String| {
@@ -87,10 +93,16 @@ pub struct PrivateVersion {
 
 impl PrivateVersion {
     pub fn record_reads(&self, new_reads: ReadSet) {
-        let mut reads = self.reads.lock();
-        reads.relation_names.extend(new_reads.relation_names);
-        reads.macro_names.extend(new_reads.macro_names);
-        reads.has_listing |= new_reads.has_listing;
+        self.reads.lock().add_reads(new_reads);
+    }
+
+    pub fn get_reads(&self) -> ReadSet {
+        self.reads.lock().clone()
+    }
+
+    /// Describes an object that was read from the snapshot, and differs in `version`.
+    pub fn find_conflict(&self, version: &DatasetVersion) -> Option<String> {
+        self.reads.lock().find_conflict(self.snapshot.get()?, version)
     }
 
     pub(super) async fn load_version(&self, catalog: &Catalog) -> Result<DatasetVersion> {

@@ -15,6 +15,7 @@ use std::thread::ThreadId;
 use std::time::Instant;
 
 use coldq_aws::draw_system_random;
+use coldq_catalog::{DatasetVersion, PrivateVersion, ReadSet};
 use coldq_encoding::{SubstitutedType, encode_parameter, get_substituted_types};
 use coldq_functions::types::format_type;
 use coldq_sql::{
@@ -68,6 +69,9 @@ pub(crate) struct StatementContext<'a> {
     local_statements: Vec<&'a str>,
     /// What `definitions` becomes if the transaction is rolled back.
     definitions_at_begin: Option<TemporaryDefinitions>,
+    /// The versions that the temporary tables and variables since the text's last write have read. It is never committed.
+    /// It is `None` if there are none, and in a transaction.
+    definition_snapshot: Option<Arc<Transaction>>,
     has_one_statement: bool,
     /// False if `ATTACH` and `DETACH` hold only for the text.
     keeps_attachments: bool,
@@ -122,7 +126,7 @@ impl StatementContext<'_> {
         if variable.needs_query() {
             // A result has the type INTEGER for an untyped NULL.
             let query = format!("SELECT v, typeof(v) = typeof(NULL) FROM (SELECT ({}\n) AS v)", variable.sql);
-            let result = self.prepare_query(&query).await?.run_query(self.watcher).await?;
+            let result = self.prepare_definition(&query, &self.options.clone()).await?.run_query(self.watcher).await?;
             if result.count_rows() > 1 {
                 let message =
                     format!("the expression of variable `{}` has {} rows", variable.name, result.count_rows());
@@ -158,6 +162,35 @@ impl StatementContext<'_> {
 
     async fn prepare_query(&self, query: &str) -> Result<PreparedStatement> {
         self.connection.prepare_statement(&self.prepend_definitions(query), &self.options, self.watcher).await
+    }
+
+    /// Plans the query of a temporary table or a variable, on the snapshot that the next write is checked against.
+    async fn prepare_definition(&mut self, query: &str, options: &QueryOptions) -> Result<PreparedStatement> {
+        let mut connection = self.connection.clone();
+        connection.transaction.get_or_insert_with(|| self.definition_snapshot.get_or_insert_default().clone());
+        connection.prepare_statement(&self.prepend_definitions(query), options, self.watcher).await
+    }
+
+    fn find_definition_version(&self) -> Option<Arc<PrivateVersion>> {
+        Some(self.definition_snapshot.as_ref()?.get_version(self.connection.get_catalog_url()))
+    }
+
+    /// Returns the version that a write reads: that of the definitions before it, or else the latest.
+    pub async fn load_base_version(&self) -> Result<DatasetVersion> {
+        let catalog = match self.find_definition_version() {
+            Some(version) => self.get_catalog().with_private_version(Some(version)),
+            None => self.get_catalog(),
+        };
+        Ok(catalog.load_version(None).await?)
+    }
+
+    /// Describes an object that the definitions before a write have read, and that differs in `version`.
+    pub fn find_definition_conflict(&self, version: &DatasetVersion) -> Option<String> {
+        self.find_definition_version()?.find_conflict(version)
+    }
+
+    pub fn get_definition_reads(&self) -> ReadSet {
+        self.find_definition_version().map(|version| version.get_reads()).unwrap_or_default()
     }
 }
 
@@ -273,6 +306,7 @@ impl Session {
             definitions,
             local_statements: Vec::new(),
             definitions_at_begin,
+            definition_snapshot: None,
             has_one_statement: false,
             keeps_attachments: true,
         };
@@ -378,7 +412,9 @@ impl Session {
             }
             let outlasts_text =
                 keeps_definitions || commands.iter().all(|(text, command)| command.get_query(text).is_none());
+            let is_definition = command.can_precede_query();
             Box::pin(self.run_command(context, statement, command, outlasts_text)).await?;
+            context.definition_snapshot.take_if(|_| !is_definition);
             context.start_statement(Instant::now())?;
         }
         let last_command = commands.pop_back().expect("the text has a statement");
@@ -548,8 +584,9 @@ impl Session {
             change.description += "; CREATE PERSISTENT MACRO shares one";
         }
         if kind == ObjectKind::Table {
-            let (sql, options) = (context.prepend_definitions(&definition.sql), preserve_row_order(&context.options));
-            let statement = context.connection.prepare_statement(&sql, &options, context.watcher).await?;
+            let mut options = preserve_row_order(&context.options);
+            options.sql.keeps_untyped_nulls = true;
+            let statement = context.prepare_definition(&definition.sql, &options).await?;
             let result = statement.run_stored_query(context.watcher, &mut Vec::new()).await?;
             definition.sql = format!("CREATE TEMP TABLE {} AS FROM {}", quote_name(&name), result.get_table_name());
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));

@@ -1,7 +1,8 @@
 //! `DELETE`: a query selects rows of one version, and the commit removes exactly those.
 //!
 //! Invariant: it is committed only as the successor of a version in which every table and definition that it has read is
-//! unchanged. So it is serializable at its commit.
+//! unchanged, as is all that the temporary tables and variables directly before it in its text have read. So it is
+//! serializable at its commit.
 
 use std::sync::Arc;
 
@@ -53,6 +54,9 @@ impl StatementContext<'_> {
             )));
         }
         let version = catalog.load_version(None).await?;
+        if let Some(object) = self.find_definition_conflict(&version) {
+            return Err(ClientError::DefinitionConflict(object));
+        }
         has_shared_object(&version, ObjectKind::Table, name)?;
         let stored_table =
             version.find_table(name).cloned().ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
@@ -133,7 +137,8 @@ impl StatementContext<'_> {
     ) -> Result<(Write, Result<Option<u64>>, u64)> {
         let PreparedDeletion { mut statement, version, stored_table, table } =
             self.prepare_deletion(delete, earlier_cost).await?;
-        let (name, reads) = (&delete.table_name.shared_name, statement.get_reads().clone());
+        let (name, mut reads) = (&delete.table_name.shared_name, statement.get_reads().clone());
+        reads.add_reads(self.get_definition_reads());
         let (deadline, row_schema) = (statement.deadline.clone(), statement.get_row_schema());
         let uploads = std::mem::take(&mut statement.uploads);
         let selection = self.run_queries(statement, (name, &table), query_ids).await;

@@ -64,7 +64,7 @@ impl StatementContext<'_> {
 
     pub(crate) async fn create_table(&self, definition: &Definition) -> Result<Change> {
         let (catalog, name) = (self.get_catalog(), &definition.name);
-        let base = &catalog.load_version(None).await?;
+        let base = &self.load_base_version().await?;
         if let Some(change) = resolve_conflict(definition, has_shared_object(base, ObjectKind::Table, name)?)? {
             return Ok(change);
         } else if let Some(table) = base.find_table(name).filter(|table| !table.is_created()) {
@@ -97,7 +97,7 @@ impl StatementContext<'_> {
 
     /// Concurrent insertions into one table all succeed, in the order of their commits.
     pub(crate) async fn insert_rows(&self, Insert { table_name: name, columns, query }: Insert) -> Result<Change> {
-        let version = self.get_catalog().load_version(None).await?;
+        let version = self.load_base_version().await?;
         has_shared_object(&version, ObjectKind::Table, &name)?;
         let table = version.find_table(&name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
         table.check_is_writable()?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldq_functions::row_order::VirtualColumn;
-use coldq_functions::types::{has_interval, normalize_type};
+use coldq_functions::types::normalize_type;
 use datafusion::catalog::TableProvider;
 use datafusion::common::{Column, JoinType, Result, TableReference, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::datasource::provider_as_source;
@@ -237,8 +237,8 @@ impl Binder<'_> {
             let data_type = normalize_type(field.data_type());
             let expr = if data_type == *field.data_type() { column } else { cast(column, data_type.clone()) };
             let mut value = Typed::new(expr, data_type);
-            if let Some(original) = original_fields.next().filter(|original| has_interval(original.data_type())) {
-                value = self.resolver.cast(&value, &normalize_type(original.data_type()))?;
+            if let Some(original) = original_fields.next() {
+                value = self.resolver.restore_original_type(value, &normalize_type(original.data_type()))?;
             }
             let name = VirtualColumn::unescape_stored_name(field.name());
             let value = self.define_column(&value, name, &mut definitions);

@@ -234,7 +234,8 @@ impl<'a> Binder<'a> {
         let relation = if is_sorted { self.sort_result(relation)? } else { relation };
         let mut outputs = Vec::new();
         for column in &relation.columns {
-            let value = self.resolver.prepare_result(&column.value)?;
+            let is_kept = self.options.keeps_untyped_nulls && column.value.data_type.is_null();
+            let value = if is_kept { column.value.clone() } else { self.resolver.prepare_result(&column.value)? };
             outputs.push(value.expr.alias(self.create_column(&column.name).name));
         }
         Ok(BoundQuery {

@@ -1,13 +1,13 @@
 //! Explicit and implicit casts.
 
-use coldq_encoding::replace_leaf_types;
+use coldq_encoding::{list_leaf_types, replace_leaf_types};
 use coldq_functions::kernels::parsing::has_nonzero_offset;
 use coldq_functions::types::{
     BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_list_type, create_struct_type,
-    find_common_type, find_result_type, format_type, is_integer, is_tuple, is_zoned, parse_type, split_field,
-    split_type_parameters,
+    find_common_type, find_result_type, format_type, has_interval, is_integer, is_tuple, is_zoned, normalize_type,
+    parse_type, split_field, split_type_parameters,
 };
-use datafusion::arrow::datatypes::{DataType, Fields, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, TimeUnit};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::Operator;
 
@@ -214,6 +214,40 @@ impl Resolver {
                 self.cast(value, &replace_leaf_types(&value.data_type, replace_zone))
             }
             _ => Ok(value.clone()),
+        }
+    }
+
+    /// Gives a column of a saved result or a local table the intervals and untyped NULLs of its `original` type.
+    pub fn restore_original_type(&self, mut value: Typed, original: &DataType) -> Result<Typed> {
+        if has_interval(original) {
+            let replace_null = |leaf: &DataType| if leaf.is_null() { DataType::Int32 } else { leaf.clone() };
+            value = self.cast(&value, &replace_leaf_types(original, replace_null))?;
+        }
+        self.restore_untyped_nulls(value, original)
+    }
+
+    fn restore_untyped_nulls(&self, value: Typed, original: &DataType) -> Result<Typed> {
+        match original {
+            _ if !list_leaf_types(original).contains(&DataType::Null) => Ok(value),
+            DataType::Null => Typed::create_null(original),
+            DataType::List(field) => {
+                map_elements(&value, |element| self.restore_untyped_nulls(element.clone(), field.data_type()))
+            }
+            DataType::Struct(originals) => {
+                let restore_field = |((name, field), original): (_, &FieldRef)| {
+                    Ok((name, self.restore_untyped_nulls(field, original.data_type())?))
+                };
+                let fields = std::iter::zip(self.list_fields(&value)?, originals).map(restore_field);
+                self.keep_if(value.expr.is_not_null(), self.create_struct(fields.collect::<Result<_>>()?)?)
+            }
+            DataType::Map(entries, _) if let DataType::Struct(originals) = entries.data_type() => {
+                let restore_list = |function, index: usize| {
+                    let list = self.call_function(function, std::slice::from_ref(&value))?;
+                    self.restore_untyped_nulls(list, &create_list_type(normalize_type(originals[index].data_type())))
+                };
+                self.create_map(restore_list("map_keys", 0)?, restore_list("map_values", 1)?, false)
+            }
+            _ => Ok(value),
         }
     }
 

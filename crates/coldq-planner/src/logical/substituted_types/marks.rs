@@ -13,7 +13,7 @@ pub(super) enum Mark {
     #[default]
     Plain,
     Uuid,
-    /// A UUID, or a literal such as `'none'`. It is stored as text.
+    /// A UUID, or a literal such as `'none'`.
     UuidOrText,
     /// A time from text, which may have had an offset. Has the IDs of the implicit casts that may have parsed it.
     ParsedText(BTreeSet<u64>),
@@ -30,6 +30,7 @@ impl Mark {
     pub fn from_types(types: &[Option<SubstitutedType>], column_name: &str) -> Marks {
         let create_mark = |substituted_type: &Option<SubstitutedType>| match substituted_type {
             Some(SubstitutedType::Uuid) => Self::Uuid,
+            Some(SubstitutedType::UuidOrText) => Self::UuidOrText,
             Some(SubstitutedType::ZonedTime) => Self::ZonedTime(column_name.into()),
             None => Self::Plain,
         };
@@ -39,8 +40,9 @@ impl Mark {
     pub fn get_stored_type(&self) -> Option<SubstitutedType> {
         match self {
             Self::Uuid => Some(SubstitutedType::Uuid),
+            Self::UuidOrText => Some(SubstitutedType::UuidOrText),
             Self::ZonedTime(_) => Some(SubstitutedType::ZonedTime),
-            Self::Plain | Self::UuidOrText | Self::ParsedText(_) | Self::DroppedOffset => None,
+            Self::Plain | Self::ParsedText(_) | Self::DroppedOffset => None,
         }
     }
 

@@ -1,0 +1,148 @@
+"""A stored temporary table has the types of its query, and the write after it loses no concurrent change."""
+
+from uuid import UUID, uuid4
+
+import duckdb
+import pyarrow
+import pytest
+
+from harness.proxy import forward_request, start_proxy
+from tests.client.test_python_edges import connection  # noqa: F401
+
+
+def test_untyped_null_of_a_temporary_table_is_inserted_as_a_date(connection):  # noqa: F811
+    connection.sql("CREATE TABLE orders (id INTEGER, expiry DATE)")
+    connection.sql("CREATE TEMP TABLE batch AS SELECT 2 AS id, NULL AS expiry; INSERT INTO orders FROM batch")
+    assert connection.sql("FROM orders").to_rows() == [(2, None)]
+
+
+def test_text_beside_an_untyped_null_of_a_temporary_table_stays_text(connection):  # noqa: F811
+    connection.sql("CREATE TABLE orders (code VARCHAR)")
+    connection.sql(
+        "CREATE TEMP TABLE batch AS SELECT NULL AS c; INSERT INTO orders SELECT coalesce(c, '007') FROM batch"
+    )
+    assert connection.sql("FROM orders").to_rows() == [("007",)]
+
+
+@pytest.mark.parametrize("row_count", [0, 3])
+@pytest.mark.parametrize(
+    ("value", "leaf"),
+    [
+        ("NULL", "c"),
+        ("NULL::INTEGER", "c"),
+        ("if(i = 1, NULL, [NULL, NULL])", "c[1]"),
+        ("if(i = 1, NULL, {'a': NULL, 'b': i})", "c.a"),
+        ("{'a': [[NULL]], 'b': to_days(i::INTEGER)}", "c.a[1][1]"),
+        ("(NULL, i)", "c[1]"),
+        ("if(i = 1, NULL, MAP {'a': NULL})", "c['a']"),
+    ],
+)
+def test_temporary_table_keeps_untyped_nulls(connection, value, leaf, row_count):  # noqa: F811
+    reference = duckdb.connect()
+    for sql in [
+        f"CREATE TEMP TABLE batch AS SELECT i, {value} AS c FROM range({row_count}) t(i) ORDER BY i DESC",
+        "CREATE TEMP TABLE copied AS FROM batch",
+    ]:
+        connection.sql(sql)
+        reference.sql(sql)
+    for sql in [
+        f"SELECT i, c::VARCHAR, coalesce({leaf}, '007') FROM copied",
+        f"SELECT coalesce({leaf}, '007'), count(c), count(*) FROM copied GROUP BY ALL",
+    ]:
+        assert connection.sql(sql).to_rows() == reference.sql(sql).fetchall()
+
+
+def test_local_table_keeps_untyped_nulls(connection):  # noqa: F811
+    tables = {"batch": pyarrow.table({"c": pyarrow.nulls(1)})}
+    assert connection.sql("SELECT coalesce(c, '007') FROM batch", tables=tables).to_rows() == [("007",)]
+
+
+@pytest.mark.parametrize(
+    ("definition", "condition"),
+    [
+        ("CREATE TEMP TABLE known AS SELECT coalesce(account, 'none') FROM accounts", "NOT IN (FROM known)"),
+        ("SET VARIABLE known = (SELECT min(coalesce(account, 'none')) FROM accounts)", "<> getvariable('known')"),
+    ],
+)
+def test_uuid_beside_text_matches_uppercase_text(connection, definition, condition):  # noqa: F811
+    account = UUID(int=10)
+    connection.sql("CREATE TABLE accounts AS SELECT ? AS account UNION ALL SELECT NULL", [account])
+    connection.sql(f"CREATE TABLE orders AS SELECT unnest([upper('{account}'), 'other']) AS account")
+    connection.sql(f"{definition}; DELETE FROM orders WHERE account {condition}")
+    assert connection.sql("FROM orders").to_rows() == [(str(account).upper(),)]
+
+
+def test_uuid_beside_text_in_a_temporary_table_is_written_as_text(connection):  # noqa: F811
+    account = UUID(int=10)
+    connection.sql("CREATE TABLE accounts AS SELECT ? AS account UNION ALL SELECT NULL", [account])
+    connection.sql("CREATE TEMP TABLE known AS SELECT coalesce(account, 'none') FROM accounts")
+    connection.sql("CREATE TABLE copied AS FROM known")
+    assert connection.sql("FROM copied ORDER BY 1").to_rows() == [(str(account),), ("none",)]
+
+
+@pytest.fixture
+def run_beside_write(coldq, cloud, tmp_path):
+    """`run_beside_write(text, write)` commits `write` once the first query of `text` is planned."""
+    url = f"s3://{cloud.bucket}/catalog-{uuid4().hex}"
+    writer = coldq.connect(url, env_file=cloud.directory / "env")
+    writer.sql("CREATE TABLE t AS FROM range(2) r(x); CREATE TABLE u AS SELECT 0 AS x")
+
+    def run_text(text, write):
+        pending_writes, error = [write], None
+
+        def commit_write(request):
+            if request.method == "PUT" and pending_writes:
+                writer.sql(pending_writes.pop())
+            return forward_request(request)
+
+        with start_proxy(cloud.variables["AWS_ENDPOINT_URL_S3"], commit_write) as proxy:
+            variables = {**cloud.variables, "AWS_ENDPOINT_URL_S3": proxy.url}
+            (tmp_path / "env").write_text("".join(f"{name}={value}\n" for name, value in variables.items()))
+            try:
+                coldq.connect(url, env_file=tmp_path / "env").sql(text)
+            except coldq.Error as raised:
+                error = str(raised)
+        assert not pending_writes
+        return error, [x for (x,) in writer.sql("FROM t ORDER BY x").to_rows()]
+
+    return run_text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE t AS FROM c",
+        "CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE t AS FROM c; CREATE TABLE later AS FROM c",
+        "SET VARIABLE v = (SELECT list(x) FROM t); CREATE OR REPLACE TABLE t AS SELECT unnest(getvariable('v')) AS x",
+        "CREATE TEMP TABLE c AS FROM t; DELETE FROM t WHERE x NOT IN (FROM c)",
+        "CREATE TEMP TABLE saved AS FROM t; DELETE FROM t",
+    ],
+)
+def test_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write, text):
+    error, values = run_beside_write(text, "INSERT INTO t VALUES (7)")
+    assert values == [0, 1, 7]
+    assert "table `t` was changed" in error
+
+
+def test_deletion_fails_if_the_input_of_its_temporary_table_changes(run_beside_write):
+    text = "CREATE TEMP TABLE known AS FROM u; DELETE FROM t WHERE x NOT IN (FROM known)"
+    error, values = run_beside_write(text, "INSERT INTO u VALUES (1)")
+    assert values == [0, 1]
+    assert "table `u` was changed" in error
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_values"),
+    [
+        ("CREATE TEMP TABLE c AS FROM t; INSERT INTO t FROM c", [0, 0, 1, 1, 7]),
+        ("CREATE TEMP TABLE c AS FROM u; DELETE FROM t WHERE x IN (FROM c)", [1, 7]),
+        ("CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t WHERE x = 0", [1, 7]),
+    ],
+)
+def test_write_after_a_definition_commits_beside_an_independent_insertion(run_beside_write, text, expected_values):
+    assert run_beside_write(text, "INSERT INTO t VALUES (7)") == (None, expected_values)
+
+
+def test_definitions_before_an_insertion_read_its_version(run_beside_write):
+    text = "CREATE TEMP TABLE a AS FROM u; CREATE TEMP TABLE b AS FROM u; INSERT INTO t FROM b UNION ALL FROM u"
+    assert run_beside_write(text, "INSERT INTO u VALUES (7)") == (None, [0, 0, 0, 1])
