@@ -9,3 +9,5 @@
   `SubstitutedType::UuidOrText` is stored in a result's schema, and variables use it too. Written files still have plain text.
 - Cost: the schema's metadata has the new code `t`, which an earlier release reads as plain text. `DESCRIBE` shows `"NULL"` for such a column of a stored temporary table or a local table, as it did for an inlined one.
 - Tests: `tests/client/test_temporary_tables.py`.
+- The same mistake, older and also without a temporary table: `max(c)`, `first(c)`, `list(c)` and the other aggregates that select values were `INTEGER` for an untyped NULL, so `coalesce(max(c), '007')` was 7.
+  A test of this fix found it. They now stay untyped, as in DuckDB.

@@ -52,6 +52,25 @@ def test_temporary_table_keeps_untyped_nulls(connection, value, leaf, row_count)
         assert connection.sql(sql).to_rows() == reference.sql(sql).fetchall()
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT coalesce(max(c), '007') FROM batch",
+        "SELECT coalesce(min(c), '007') FROM batch WHERE i < 0",
+        "SELECT coalesce(any_value(c), '007'), coalesce(first(c ORDER BY i), '007') FROM batch GROUP BY i % 2",
+        "SELECT coalesce(arg_max(c, i), '007'), coalesce(mode(c), '007') FROM batch HAVING max(c) IS NULL",
+        "SELECT coalesce(list(c)[1], '007'), len(list(c)), count(c), sum(c), typeof(max(c)) FROM batch",
+        "SELECT coalesce(last(c) OVER (ORDER BY i), '007') FROM batch QUALIFY max(c) OVER () IS NULL",
+        "SELECT coalesce((SELECT max(b.c) FROM batch b WHERE b.i < a.i), '007') FROM batch a",
+        "SELECT (SELECT max(a.c)) FROM batch a",
+        "SELECT i, EXISTS (SELECT max(c) FROM batch b WHERE b.i < a.i) FROM batch a ORDER BY max(c) OVER (), i",
+    ],
+)
+def test_aggregate_that_selects_untyped_nulls_is_untyped(connection, query):  # noqa: F811
+    sql = f"CREATE TEMP TABLE batch AS SELECT i, NULL AS c FROM range(3) t(i); {query}"
+    assert connection.sql(sql).to_rows() == duckdb.connect().sql(sql).fetchall()
+
+
 def test_local_table_keeps_untyped_nulls(connection):  # noqa: F811
     tables = {"batch": pyarrow.table({"c": pyarrow.nulls(1)})}
     assert connection.sql("SELECT coalesce(c, '007') FROM batch", tables=tables).to_rows() == [("007",)]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coldq_encoding::replace_leaf_types;
 use coldq_functions::aggregates::{ArgExtreme, get_aggregate, get_sum_type};
 use coldq_functions::kernels::list::encode_sort_options;
 use coldq_functions::types::{
@@ -106,6 +107,12 @@ pub(crate) fn is_aggregate(name: &str) -> bool {
     AGGREGATE_NAMES.contains(&name)
 }
 
+/// Whether the result of the aggregate `name` is a value of its first argument, or a list of them.
+fn selects_values(name: &str) -> bool {
+    const NAMES: &[&str] = &["any_value", "arbitrary", "array_agg", "first", "last", "list", "max", "min", "mode"];
+    NAMES.contains(&name) || name.starts_with("arg") || name.ends_with("_by")
+}
+
 /// Whether the result of the aggregate `name` depends on the order of its rows.
 pub(crate) fn is_order_sensitive(name: &str) -> bool {
     const NAMES: &[&str] = &["any_value", "arbitrary", "first", "group_concat", "last", "list", "mode"];
@@ -162,7 +169,13 @@ impl Resolver {
         };
         let arguments = call.arguments.iter().map(cast_untyped).collect::<Result<Vec<_>>>()?;
         let name = call.name;
-        Composer { resolver: self, call, register }.compose(name, &arguments)
+        let is_untyped = selects_values(name) && call.arguments.first().is_some_and(|value| value.data_type.is_null());
+        let result = Composer { resolver: self, call, register }.compose(name, &arguments)?;
+        if !is_untyped {
+            return Ok(result);
+        }
+        let untyped = replace_leaf_types(&result.data_type, |_| DataType::Null);
+        self.restore_untyped_nulls(result, &untyped)
     }
 
     pub(super) fn describe_list_statistic(

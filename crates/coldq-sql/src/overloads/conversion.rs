@@ -226,7 +226,8 @@ impl Resolver {
         self.restore_untyped_nulls(value, original)
     }
 
-    fn restore_untyped_nulls(&self, value: Typed, original: &DataType) -> Result<Typed> {
+    /// Replaces the leaves of `value` that are untyped NULLs in `original`.
+    pub(super) fn restore_untyped_nulls(&self, value: Typed, original: &DataType) -> Result<Typed> {
         match original {
             _ if !list_leaf_types(original).contains(&DataType::Null) => Ok(value),
             DataType::Null => Typed::create_null(original),
