@@ -1,5 +1,6 @@
 """A stored temporary table has the types of its query, and the write after it loses no concurrent change."""
 
+from threading import Lock
 from uuid import UUID, uuid4
 
 import duckdb
@@ -107,11 +108,13 @@ def run_beside_write(coldq, cloud, tmp_path):
     writer.sql("CREATE TABLE t AS FROM range(2) r(x); CREATE TABLE u AS SELECT 0 AS x")
 
     def run_text(text, write):
-        pending_writes, error = [write], None
+        pending_writes, lock, error = [write], Lock(), None
 
         def commit_write(request):
-            if request.method == "PUT" and pending_writes:
-                writer.sql(pending_writes.pop())
+            # The client sends requests concurrently, so all of them must wait for the commit.
+            with lock:
+                if request.method == "PUT" and pending_writes:
+                    writer.sql(pending_writes.pop())
             return forward_request(request)
 
         with start_proxy(cloud.variables["AWS_ENDPOINT_URL_S3"], commit_write) as proxy:
