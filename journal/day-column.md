@@ -37,3 +37,12 @@ orders that do not end in a time, and a reissue at other times with a promotion 
 
 Its first runs found a [returned file that counted twice](bugs/refresh-missed-related-files.md). They also found a next day's file that was taken for a copy, because it had the size and the
 row count of a retired one, and an expiry was the only remembered time. Remembering epoch times by their names ended that case. It remains where an expiry is the only time that files store.
+
+With an incremental release build of 90353f38 before its rebase, on a shared machine:
+
+| Command | Result |
+|---|---|
+| `python -m checks.deliveries --sequences 520 --steps 8` | No failure in 3,911 successful refreshes and 121 restores. The operator stored a day column 102 times |
+| `python -m checks.tables --sequences 40 --steps 40` | No failure |
+
+A table that 75d8752 had sorted, promoted and deleted rows of was refreshed and corrected with `--day-column`. 75d8752 then read it, and refused a `DELETE`.
