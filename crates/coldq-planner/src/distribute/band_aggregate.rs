@@ -60,6 +60,10 @@ struct States {
 }
 
 impl Aggregation<'_> {
+    fn count_segments(&self) -> f64 {
+        self.band.specification.thresholds.len() as f64 + 1.0
+    }
+
     fn estimate_seconds(&self, [left_row_count, right_row_count]: [f64; 2]) -> f64 {
         let step_count = 1.0 + self.band.specification.calls.len() as f64;
         step_count * (left_row_count * SECONDS_PER_LEFT_ROW + right_row_count * SECONDS_PER_RIGHT_ROW)
@@ -120,7 +124,8 @@ impl Distributor {
         };
         let join = self.filter_join_input(&band.join)?;
         let inputs = band.get_inputs(&join);
-        let group_count = self.estimator.estimate_distinct_count(&band.group_keys, &inputs[0])?;
+        let (left_keys, segment_count) = band.separate_group_keys();
+        let group_count = segment_count as f64 * self.estimator.estimate_distinct_count(&left_keys, &inputs[0])?;
         let aggregation = Aggregation { node, band, inputs, row_counts };
         let seconds =
             aggregation.estimate_seconds(row_counts) + group_count * (MERGE_SECONDS_PER_ROW + required.seconds_per_row);
@@ -137,7 +142,7 @@ impl Distributor {
         if !states.scattered.is_empty() {
             let states = Relation { fragments: states.scattered }.map_fragments(|rows| {
                 let state_count = group_count * f64::from(rows.task_count);
-                match MIN_STATES_PER_GROUP * group_count <= row_counts[0] {
+                match MIN_STATES_PER_GROUP * group_count <= row_counts[0] * aggregation.count_segments() {
                     true => aggregation.merge_states(AggregateMode::PartialReduce, rows, state_count),
                     false => Ok(rows),
                 }
@@ -202,7 +207,7 @@ impl Distributor {
         let key_count = self.estimator.estimate_distinct_count(keys[1], &inputs[1])?;
         // With few rows for each key, hash partitions are even, and summaries would be no smaller than the rows.
         if tree.get_cell_count() == 1
-            || (overlap.is_none() && 4.0 * key_count > row_counts[large_side])
+            || (overlap.is_none() && (4.0 * key_count > row_counts[large_side] || !specification.supports_summaries()))
             || !scan.is_clustered(&tree)?
             || !scan.is_cheaper_in_place(&tree, &[ShiftRange::NONE], SAMPLING_STAGE_COUNT)?
         {

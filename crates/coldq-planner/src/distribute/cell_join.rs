@@ -13,9 +13,7 @@ use datafusion::physical_plan::empty::EmptyExec;
 
 use crate::cost::{JOIN_BUILD_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, estimate_row_bytes};
 use crate::distribute::Distributor;
-use crate::distribute::cells::{
-    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key,
-};
+use crate::distribute::cells::{CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, choose_cell_key};
 use crate::distribute::join::Join;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::self_join::SelfJoin;
@@ -127,7 +125,8 @@ impl Distributor {
 
             let ShiftRange { first, last } = condition.distance;
             let copy_shifts = if owner == 1 { condition.distance } else { ShiftRange { first: -last, last: -first } };
-            let tree = Arc::new(build_cell_tree(&[&scan.extents], scan.limit_cell_count(task_count))?);
+            let tree =
+                Arc::new(self.build_band_cells(&scan, children[small_side], last.abs_diff(first), task_count)?);
             let routers = [0, 1].map(|side| RouteToCells {
                 tree: Arc::clone(&tree),
                 columns: get_columns(side),

@@ -6,6 +6,7 @@
 pub(crate) mod aggregate;
 mod asof;
 mod band_aggregate;
+mod band_cells;
 mod cell_aggregate;
 mod cell_join;
 mod cell_sort;

@@ -1,6 +1,7 @@
 //! Aggregates over band joins. The undivided plan, which is the reference, lists the pairs.
 
 use anyhow::{Result, ensure};
+use coldq_planner::{CostModel, PlanOptions};
 
 use crate::test_database::create_options;
 use crate::ticks::{Layout, create_tick_database};
@@ -100,6 +101,72 @@ async fn aggregates_may_read_the_grouped_input() -> Result<()> {
     .await
 }
 
+async fn check_segmented_joins(join: &str) -> Result<()> {
+    let cases = [
+        (
+            "t.id, count(*) FILTER (q.ts < t.ts), count(*) FILTER (t.ts < q.ts), count_if(q.ts = t.ts), max(q.id), count(*)",
+            (-5, 5),
+        ),
+        (
+            "t.symbol, t.ts, sum(CASE WHEN q.ts <= t.ts THEN q.id ELSE 0 END), avg(CASE WHEN q.ts <> t.ts AND q.venue = 1 THEN q.id END), \
+             last(q.id ORDER BY q.ts) FILTER (q.ts < t.ts - INTERVAL 20 SECOND), sum(t.venue) FILTER (q.ts >= t.ts + INTERVAL 1 HOUR)",
+            (-60, 2),
+        ),
+        (
+            "t.venue, CASE WHEN q.ts < t.ts THEN 0 WHEN q.ts <= t.ts + INTERVAL 900 SECOND THEN 1 END, q.ts > t.ts, count(*), sum(q.id)",
+            (-40, 1200),
+        ),
+        (
+            "t.id, min(CASE WHEN t.venue = 1 THEN q.id WHEN t.venue > 1 OR q.venue = 0 THEN -q.id ELSE 7 END), \
+             count(*) FILTER (NOT (t.venue = 0 AND q.venue = 0)), arg_max(q.id, CASE WHEN t.venue < 2 THEN q.id ELSE -q.id END)",
+            (0, 300),
+        ),
+    ];
+    check_queries(cases.map(|(items, (first, last))| {
+        let band = format_band(first, last);
+        format!("SELECT {items} FROM trades t {join} quotes q ON t.symbol = q.symbol AND {band} GROUP BY ALL")
+    }))
+    .await
+}
+
+#[tokio::test]
+async fn conditions_on_both_times_or_on_left_rows_list_no_pairs() -> Result<()> {
+    check_segmented_joins("JOIN").await
+}
+
+#[tokio::test]
+async fn a_band_with_segments_is_padded_only_if_none_has_rows() -> Result<()> {
+    check_segmented_joins("LEFT JOIN").await
+}
+
+#[tokio::test]
+async fn a_threshold_may_be_null_or_outside_its_band() -> Result<()> {
+    check_queries(["JOIN", "LEFT JOIN"].map(|join| {
+        format!(
+            "SELECT t.id, count_if(q.second < t.middle), sum(CASE WHEN NOT q.second > t.middle THEN q.id ELSE 1 END) FROM \
+             (SELECT *, second + 30 * venue - 20 AS middle FROM trades ORDER BY id LIMIT 190) t {join} quotes q \
+             ON t.symbol = q.symbol AND q.second BETWEEN t.second - 15 AND t.second + 35 GROUP BY ALL"
+        )
+    }))
+    .await
+}
+
+#[tokio::test]
+async fn a_branch_of_an_argument_fails_only_for_the_pairs_that_take_it() -> Result<()> {
+    let format_query = |operator: &str| {
+        format!(
+            "SELECT t.id, sum(CASE WHEN q.ts {operator} t.ts THEN (CASE WHEN q.day = 1 THEN 'x' ELSE '1' END)::INT END) \
+            FROM trades t JOIN quotes q ON t.symbol = q.symbol AND {} WHERE t.day = 0 GROUP BY ALL",
+            format_band(-100, 2500)
+        )
+    };
+    check_queries([format_query("<")]).await?;
+    let database = create_tick_database(Layout::Sorted, 2000, 0.0).await?;
+    let result = database.run_stages(&format_query(">"), create_options(Some(7), None), 1).await;
+    assert!(format!("{:#}", result.unwrap_err().root_cause()).contains("'x'"));
+    Ok(())
+}
+
 #[tokio::test]
 async fn lateral_joins_and_subqueries_list_no_pairs() -> Result<()> {
     let rows = format!("FROM quotes q WHERE t.symbol = q.symbol AND {}", format_band(-80, 5));
@@ -142,6 +209,24 @@ async fn scanned_and_exchanged_rows_do_not_grow_with_the_band() -> Result<()> {
         let counts = database.count_rows(&sql, create_options(Some(24), None)).await?;
         assert!(counts.scanned < 180_000 && counts.exchanged < 45_000, "{layout:?}, seconds={seconds}: {counts:?}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_band_join_that_lists_many_pairs_gets_more_cells() -> Result<()> {
+    let database = create_tick_database(Layout::Sorted, 100_000, 0.0).await?;
+    let cost_model = CostModel { stage_latency_seconds: 5e-3, ..CostModel::DEFAULT };
+    let mut cell_counts = Vec::new();
+    for seconds in [0, 20] {
+        let sql = format!(
+            "SELECT max(q.id - t.id) FROM trades t JOIN quotes q ON t.symbol = q.symbol AND {}",
+            format_band(-seconds, seconds + 1)
+        );
+        database.check_query(&sql).await?;
+        let plan = database.plan_stages(&sql, PlanOptions { cost_model, ..PlanOptions::default() }).await?;
+        cell_counts.push(plan.get_graph().stages[0].task_count);
+    }
+    assert!(2 * cell_counts[1] > 3 * cell_counts[0], "{cell_counts:?}");
     Ok(())
 }
 

@@ -3,6 +3,8 @@
 //! The ends of a key's bands divide its time axis into slots. Each right row is added to the state of its one slot, and
 //! a band's state merges a range of slots. The operator emits left rows with partial states, which an aggregate finishes.
 //!
+//! Thresholds divide a band into segments, and the operator emits the left row once for each segment that has rows.
+//!
 //! A band may be longer than a cell. Invariant: the emitted states of a left row cover each of its matches once. The cell
 //! of the band's first time, which owns the row, and the cell of its last time each add their own right rows. Every cell
 //! also emits a summary, with one state for each key. The owner defers the row to a second stage, which adds the

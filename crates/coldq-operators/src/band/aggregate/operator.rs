@@ -6,7 +6,7 @@ use coldq_fragment::{
     BatchStream, DecodeContext, EncodeContext, Expression, Operator, Plan, decode_record, encode_record,
 };
 use coldq_functions::aggregates::get_aggregate;
-use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
@@ -14,15 +14,18 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::bounds::EncodedBound;
 use super::cell_outputs::{DEFERRED_COLUMN_COUNT, SharedOutputs, read_output};
 use super::run::aggregate_bands;
-use super::{BandBounds, BandCells, CellOutput};
+use super::{BandBound, BandBounds, BandCells, CellOutput};
 
 /// An aggregate of right rows, whose state has a fixed size.
 #[derive(Debug, Clone)]
 pub struct BandCall {
     pub function: Arc<AggregateFunctionExpr>,
     pub filter: Option<Expression>,
+    /// A condition on the operator's output. Arguments that fail do so only for the rows that satisfy it.
+    pub guard: Option<Expression>,
 }
 
 impl BandCall {
@@ -33,7 +36,7 @@ impl BandCall {
         schema: &SchemaRef,
     ) -> Result<Self> {
         let builder = AggregateExprBuilder::new(Arc::clone(get_aggregate(name)?), arguments);
-        Ok(Self { function: Arc::new(builder.schema(Arc::clone(schema)).alias(name).build()?), filter })
+        Ok(Self { function: Arc::new(builder.schema(Arc::clone(schema)).alias(name).build()?), filter, guard: None })
     }
 }
 
@@ -41,6 +44,8 @@ impl BandCall {
 pub struct BandSpecification {
     pub left_keys: Vec<Expression>,
     pub bounds: BandBounds,
+    /// Times of a left row. For each, the output tells whether the right rows of its segment are at or after it.
+    pub thresholds: Vec<BandBound>,
     pub right_schema: SchemaRef,
     pub right_keys: Vec<Expression>,
     pub right_time: Expression,
@@ -58,9 +63,16 @@ impl BandSpecification {
             .collect())
     }
 
-    /// Returns the schema of the node's output: the left columns, and then the states.
+    /// Returns the schema of the node's output: the left columns, a flag for each threshold, and then the states.
     pub fn create_output_schema(&self, left_schema: &Schema) -> Result<SchemaRef> {
-        Ok(append_fields(left_schema, self.list_state_fields()?))
+        let flags =
+            (0..self.thresholds.len()).map(|index| Field::new(format!("band_flag#{index}"), DataType::Boolean, true));
+        Ok(append_fields(left_schema, flags.chain(self.list_state_fields()?)))
+    }
+
+    /// False if only [`BandMode::Complete`] is possible, because a summary has no segments and one error for all calls.
+    pub fn supports_summaries(&self) -> bool {
+        self.thresholds.is_empty() && self.calls.iter().all(|call| call.guard.is_none())
     }
 }
 
@@ -106,11 +118,14 @@ enum ModeRecord {
 struct AggregateRecord {
     left_keys: EncodedExpressions,
     bounds: Vec<u8>,
+    thresholds: Vec<EncodedBound>,
     right_schema: Vec<u8>,
     right_keys: EncodedExpressions,
     right_time: Vec<u8>,
     /// The name, the arguments and the filter.
     calls: Vec<(String, EncodedExpressions, EncodedExpressions)>,
+    /// Each call's, if it has one.
+    guards: Vec<EncodedExpressions>,
     pads_unmatched_rows: bool,
     mode: ModeRecord,
 }
@@ -146,7 +161,7 @@ impl Operator for BandAggregate {
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
         let specification = &self.specification;
-        let encode_call = |BandCall { function, filter }: &BandCall| -> Result<_> {
+        let encode_call = |BandCall { function, filter, .. }: &BandCall| -> Result<_> {
             let arguments = context.encode_expressions(&function.expressions())?;
             Ok((function.name().to_owned(), arguments, context.encode_expressions(filter.as_slice())?))
         };
@@ -154,6 +169,12 @@ impl Operator for BandAggregate {
         encode_record(&AggregateRecord {
             left_keys: context.encode_expressions(&specification.left_keys)?,
             bounds: specification.bounds.encode_bounds(context)?,
+            thresholds: specification.thresholds.iter().map(|bound| bound.encode_bound(context)).try_collect()?,
+            guards: specification
+                .calls
+                .iter()
+                .map(|call| context.encode_expressions(call.guard.as_slice()))
+                .try_collect()?,
             right_schema: context.encode_schema(&specification.right_schema)?,
             right_keys: context.encode_expressions(&specification.right_keys)?,
             right_time: context.encode_expression(&specification.right_time)?,
@@ -177,7 +198,9 @@ impl Operator for BandAggregate {
             let filter = context.decode_expressions(filter, &right_schema)?.pop();
             BandCall::try_new(name, context.decode_expressions(arguments, &right_schema)?, filter, &right_schema)
         };
-        let specification = BandSpecification {
+        let decode_threshold = |bound| BandBound::decode_bound(bound, &left_schema, context);
+        let mut specification = BandSpecification {
+            thresholds: record.thresholds.into_iter().map(decode_threshold).try_collect()?,
             left_keys: context.decode_expressions(&record.left_keys, &left_schema)?,
             bounds: BandBounds::decode_bounds(&record.bounds, &left_schema, context)?,
             right_keys: context.decode_expressions(&record.right_keys, &right_schema)?,
@@ -186,6 +209,10 @@ impl Operator for BandAggregate {
             pads_unmatched_rows: record.pads_unmatched_rows,
             right_schema,
         };
+        let output_schema = specification.create_output_schema(&left_schema)?;
+        for (call, guard) in std::iter::zip(&mut specification.calls, &record.guards) {
+            call.guard = context.decode_expressions(guard, &output_schema)?.pop();
+        }
         let (mode, cell_index) = match record.mode {
             ModeRecord::Complete => (BandMode::Complete, 0),
             ModeRecord::Cell { cells, parameter_slot } => (

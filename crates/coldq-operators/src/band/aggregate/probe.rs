@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use coldq_fragment::evaluate_to_array;
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray, UInt32Array,
 };
@@ -25,6 +26,8 @@ pub(super) type OutputBatch = (CellOutput, RecordBatch);
 struct Selection {
     row_indices: Vec<u32>,
     ranges: Vec<Range<u32>>,
+    /// A column for each threshold.
+    flags: Vec<ArrayRef>,
 }
 
 impl Selection {
@@ -74,6 +77,9 @@ impl Prober {
         let key_ids = self.slots.interner.find_keys(&specification.left_keys, rows)?;
         let (bands, mut selection) = (specification.bounds.evaluate_bands(rows)?, Selection::default());
         match &mode {
+            BandMode::Complete if !specification.thresholds.is_empty() => {
+                selection = self.select_segments(rows, &key_ids, &bands)?
+            }
             BandMode::Complete => {
                 let padding = specification.pads_unmatched_rows.then_some(PADDING_SLOTS);
                 for (row_index, key_id, band) in izip!(0.., key_ids, bands.ends) {
@@ -98,6 +104,35 @@ impl Prober {
             }
         }
         Ok(vec![self.emit_states(CellOutput::InnerStates, rows, selection)?])
+    }
+
+    /// Selects each row once for every segment of its band that has right rows. The flags of a padded row are NULL.
+    fn select_segments(&mut self, rows: &RecordBatch, key_ids: &[u32], bands: &Bands) -> Result<Selection> {
+        let specification = Arc::clone(&self.operator.specification);
+        let thresholds: Vec<_> =
+            specification.thresholds.iter().map(|bound| bound.evaluate_times(rows)).try_collect()?;
+        let (mut selection, mut first_times) = (Selection::default(), Vec::new());
+        for (row_index, &key_id, &[band_first, band_last]) in izip!(0.., key_ids, &bands.ends) {
+            let (earlier_count, mut next_first) = (first_times.len(), Some(band_first));
+            while let Some(first) = next_first {
+                let times = thresholds.iter().filter_map(|times| i64::try_from(times[row_index as usize]?).ok());
+                next_first = times.filter(|&time| first < time && time <= band_last).min();
+                let slots = self.find_matches(key_id, [first, next_first.map_or(band_last, |time| time - 1)]);
+                first_times.extend(slots.is_some().then_some(Some(first)));
+                selection.add_row(row_index, slots);
+            }
+            if specification.pads_unmatched_rows && first_times.len() == earlier_count {
+                first_times.push(None);
+                selection.add_row(row_index, Some(PADDING_SLOTS));
+            }
+        }
+        let compare_segments = |times: &Vec<Option<i128>>| {
+            let segments = std::iter::zip(&first_times, &selection.row_indices);
+            let flags = segments.map(|(&first, &row_index)| Some(i128::from(first?) >= times[row_index as usize]?));
+            Arc::new(flags.collect::<BooleanArray>()) as ArrayRef
+        };
+        selection.flags = thresholds.iter().map(compare_segments).collect();
+        Ok(selection)
     }
 
     fn probe_cell(
@@ -142,13 +177,26 @@ impl Prober {
     }
 
     fn emit_states(&mut self, output: CellOutput, rows: &RecordBatch, selection: Selection) -> Result<OutputBatch> {
-        if !self.slots.errors.is_empty()
-            && let Some(message) = selection.ranges.iter().find_map(|slots| self.slots.find_error(slots))
-        {
-            return exec_err!("{message}");
+        let Selection { row_indices, ranges, flags } = selection;
+        let checked_ranges = (!self.slots.errors.is_empty()).then(|| ranges.clone());
+        let columns = [flags, self.tree.merge_ranges(ranges)?.concat()].concat();
+        let batch = self.emit_rows(output, rows, row_indices, columns)?;
+        checked_ranges.map_or(Ok(()), |ranges| self.check_arguments(&batch.1, &ranges))?;
+        Ok(batch)
+    }
+
+    /// Returns the error of an argument that one of `output_rows` needs from its range of slots.
+    fn check_arguments(&self, output_rows: &RecordBatch, ranges: &[Range<u32>]) -> Result<()> {
+        for (call_index, call) in self.operator.specification.calls.iter().enumerate() {
+            let guards = call.guard.as_ref().map(|guard| evaluate_to_array(guard, output_rows)).transpose()?;
+            let is_needed =
+                |index| guards.as_ref().is_none_or(|guards| guards.is_valid(index) && guards.as_boolean().value(index));
+            let mut needed_ranges = ranges.iter().enumerate().filter(|&(index, _)| is_needed(index));
+            if let Some(message) = needed_ranges.find_map(|(_, slots)| self.slots.find_error(call_index, slots)) {
+                return exec_err!("{message}");
+            }
         }
-        let states = self.tree.merge_ranges(selection.ranges)?.concat();
-        self.emit_rows(output, rows, selection.row_indices, states)
+        Ok(())
     }
 
     fn emit_rows(
@@ -159,7 +207,7 @@ impl Prober {
         added_columns: Vec<ArrayRef>,
     ) -> Result<OutputBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(row_indices.len()));
-        let mut columns = match row_indices.len() == rows.num_rows() {
+        let mut columns = match row_indices.iter().copied().eq(0..rows.num_rows() as u32) {
             true => rows.columns().to_vec(),
             false => take_arrays(rows.columns(), &UInt32Array::from(row_indices), None)?,
         };
@@ -178,7 +226,9 @@ impl Prober {
         columns.push(Arc::new(Int64Array::from_iter_values(
             key_ids.iter().map(|&key_id| self.slots.get_earliest_time(key_id)),
         )));
-        columns.push(Arc::new(ranges.iter().map(|slots| self.slots.find_error(slots)).collect::<StringViewArray>()));
+        let call_count = self.operator.specification.calls.len();
+        let find_error = |slots| (0..call_count).find_map(|call_index| self.slots.find_error(call_index, slots));
+        columns.push(Arc::new(ranges.iter().map(find_error).collect::<StringViewArray>()));
         columns.extend(self.tree.merge_ranges(ranges)?.concat());
         let schema = self.operator.create_schema(CellOutput::Summaries, &Schema::empty())?;
         Ok(Some((CellOutput::Summaries, RecordBatch::try_new(schema, columns)?)))

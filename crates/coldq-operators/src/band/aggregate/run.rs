@@ -92,7 +92,9 @@ pub(super) fn aggregate_bands(
         let remaining_batches = Some(stream::once(async move { plan.execute(0, context) }).try_flatten().boxed());
         Input { schema, batches: Vec::new(), remaining_batches, byte_count: 0, slot_bytes_per_row }
     };
-    let (left, right) = (create_input(&children[0], 2 * slot_bytes), create_input(&children[1], slot_bytes));
+    let slots_per_left_row = 2 + operator.specification.thresholds.len();
+    let (left, right) =
+        (create_input(&children[0], slots_per_left_row * slot_bytes), create_input(&children[1], slot_bytes));
     let run = Run { operator: operator.clone(), left, right, right_rows: None, context };
     let passes = stream::try_unfold(Some(run), |run| async move {
         let Some(mut run) = run else { return Ok(None) };
@@ -171,6 +173,13 @@ impl Run {
             key_ids.extend(interner.intern_keys(&specification.left_keys, rows)?);
         }
         key_ids.extend_from_within(..);
+        for threshold in &specification.thresholds {
+            for rows in &self.left.batches {
+                // A further slot is harmless, so any time serves for one that is NULL or out of range.
+                times.extend(threshold.evaluate_times(rows)?.into_iter().map(|time| time.unwrap_or(0) as i64));
+            }
+            key_ids.extend_from_within(..entry_count / 2);
+        }
         if matches!(self.operator.mode, BandMode::Summaries) {
             // The cells inside a band are a range of slots too.
             let first_index = self.left.schema.fields().len() - DEFERRED_COLUMN_COUNT;

@@ -60,8 +60,8 @@ pub(super) struct Slots {
     start_times: Vec<i64>,
     cursors: Vec<Cursor>,
     pub has_rows: Vec<bool>,
-    /// The slots with a row whose arguments fail. Only a band that has such a slot may fail the query.
-    pub errors: BTreeMap<u32, String>,
+    /// By call index and slot, the rows whose arguments fail. Only a band that has such a slot may fail the query.
+    pub errors: BTreeMap<(usize, u32), String>,
     /// In a cell, the identifiers and the columns of the keys that have right rows.
     pub summary_keys: Vec<(Vec<u32>, Vec<ArrayRef>)>,
 }
@@ -108,8 +108,11 @@ impl Slots {
         slots.start + hint[0]..slots.start + hint[1]
     }
 
-    pub fn find_error(&self, slots: &Range<u32>) -> Option<&str> {
-        self.errors.range(slots.clone()).next().map(|(_, message)| message.as_str())
+    pub fn find_error(&self, call_index: usize, slots: &Range<u32>) -> Option<&str> {
+        self.errors
+            .range((call_index, slots.start)..(call_index, slots.end))
+            .next()
+            .map(|(_, message)| message.as_str())
     }
 
     /// Returns each row's slot, and the rows that are the first of their keys.
@@ -192,7 +195,7 @@ impl SlotAccumulator {
     /// `columns` are the errors and then the states.
     fn merge_summaries(&mut self, columns: &[ArrayRef], slots: &[usize]) -> Result<()> {
         let errors = std::iter::zip(slots, columns[0].as_string_view());
-        self.slots.errors.extend(errors.filter_map(|(&slot, message)| Some((slot as u32, message?.to_owned()))));
+        self.slots.errors.extend(errors.filter_map(|(&slot, message)| Some(((0, slot as u32), message?.to_owned()))));
         let mut start = 1;
         for (accumulator, call) in std::iter::zip(&mut self.accumulators.0, &self.operator.specification.calls) {
             let end = start + call.function.state_fields()?.len();
@@ -202,26 +205,30 @@ impl SlotAccumulator {
         Ok(())
     }
 
-    /// Finds the rows whose arguments fail by bisection.
     fn update_states(&mut self, rows: &RecordBatch, slots: &[usize]) -> Result<()> {
-        let evaluate_call = |call: &BandCall| {
+        (0..self.accumulators.0.len()).try_for_each(|call_index| self.update_call_states(call_index, rows, slots))
+    }
+
+    /// Finds the rows whose arguments fail by bisection.
+    fn update_call_states(&mut self, call_index: usize, rows: &RecordBatch, slots: &[usize]) -> Result<()> {
+        let evaluate_call = |call: &BandCall| -> Result<_> {
             let filter = call.filter.as_ref().map(|filter| evaluate_to_array(filter, rows)).transpose()?;
             Ok((evaluate_expressions(&call.function.expressions(), rows)?, filter))
         };
-        match self.operator.specification.calls.iter().map(evaluate_call).collect::<Result<Vec<_>>>() {
-            Ok(inputs) => {
-                for (accumulator, (arguments, filter)) in std::iter::zip(&mut self.accumulators.0, inputs) {
-                    let filter = filter.as_ref().map(AsArray::as_boolean);
-                    accumulator.update_batch(&arguments, slots, filter, self.slots.has_rows.len())?;
-                }
+        match evaluate_call(&self.operator.specification.calls[call_index]) {
+            Ok((arguments, filter)) => {
+                let filter = filter.as_ref().map(AsArray::as_boolean);
+                self.accumulators.0[call_index].update_batch(&arguments, slots, filter, self.slots.has_rows.len())?;
             }
             Err(error) if slots.iter().all_equal() => {
-                self.slots.errors.extend(slots.first().map(|&slot| (slot as u32, error.message().into_owned())));
+                self.slots
+                    .errors
+                    .extend(slots.first().map(|&slot| ((call_index, slot as u32), error.message().into_owned())));
             }
             Err(_) => {
                 let middle = slots.len() / 2;
-                self.update_states(&rows.slice(0, middle), &slots[..middle])?;
-                self.update_states(&rows.slice(middle, slots.len() - middle), &slots[middle..])?;
+                self.update_call_states(call_index, &rows.slice(0, middle), &slots[..middle])?;
+                self.update_call_states(call_index, &rows.slice(middle, slots.len() - middle), &slots[middle..])?;
             }
         }
         Ok(())

@@ -1,28 +1,31 @@
 //! Recognizes the aggregates over a band join that need not list its pairs.
 //!
 //! The group keys read one input, here called left. Each call must be one whose state for a left row follows from that row
-//! and from a state of its right rows alone.
+//! and from a state of its right rows alone. The flags of a segment of its band count as columns of the left row.
 
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
 use coldq_functions::AggregateId;
 use coldq_operators::band::{BandBound, BandBounds, BandCall, BandJoin, BandSide, BandSpecification, RowOutput};
-use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, IsNotNullExpr, UnKnownColumn, lit};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, IsNotNullExpr, UnKnownColumn, is_null, lit,
+};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{conjunction_opt, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use itertools::Itertools;
 
+use super::conditions::{ThresholdCollector, assume_condition, find_left_condition};
 use super::detect_band_join;
 use crate::columns::{create_column, get_column_index, get_column_indices};
-use crate::row_pipeline::{RowPipeline, list_columns, substitute_all, substitute_columns};
+use crate::row_pipeline::{RowPipeline, list_columns, substitute_columns};
 use crate::time_bounds::split_shift;
 
 /// The aggregates with a state of a fixed size, apart from `arg_min` and its variants.
@@ -32,22 +35,25 @@ const REDUCTION_NAMES: &[&str] = &[
     "third_moment",
 ];
 
+/// The nested left conditions in one call. Each has three values.
+const MAX_CONDITION_DEPTH: usize = 4;
+
 pub(crate) struct BandAggregation {
     pub join: Plan,
     /// The child of `join` that is the left input.
     pub left_side: usize,
     pub specification: Arc<BandSpecification>,
-    /// On the left input.
+    /// On the left columns and the flags of the operator's output.
     pub group_keys: Vec<Expression>,
     /// The aggregate's partial states, on the output of the operator.
     pub states: Vec<Expression>,
 }
 
-/// Each column of the aggregate's input, on one input of the join. It has an [`UnKnownColumn`] if it reads the other.
-struct SideColumns(Vec<Expression>);
+/// Each column of the join's output, on one of its inputs. It is an [`UnKnownColumn`] if it is from the other.
+pub(super) struct SideColumns(pub Vec<Expression>);
 
 impl SideColumns {
-    fn bind_expression(&self, expression: &Expression) -> Option<Expression> {
+    pub fn bind_expression(&self, expression: &Expression) -> Option<Expression> {
         let bound = substitute_columns(expression, &self.0).ok().filter(|bound| !is_volatile(bound))?;
         matches!(bound.exists(|node| Ok(node.is::<UnKnownColumn>())), Ok(false)).then_some(bound)
     }
@@ -78,70 +84,172 @@ fn multiply_by_count(value: &Expression, count: &Expression, sum_type: &DataType
     Arc::new(BinaryExpr::new(value, Operator::Multiply, count).with_fail_on_overflow(true))
 }
 
-/// Adds the call for `function` to `specification`, and returns the state columns of `function`.
-fn add_call(
-    specification: &mut BandSpecification,
-    (function, filter): (&AggregateFunctionExpr, Option<&Expression>),
-    [left, right]: &[SideColumns; 2],
-    left_schema: &Schema,
-) -> Result<Option<Vec<Expression>>> {
-    let (name, arguments) = (function.fun().name(), function.expressions());
-    // The state of such a call is a copy of its arguments.
-    let is_selection = name.starts_with("arg_");
-    if !(is_selection || REDUCTION_NAMES.contains(&name)) || function.is_distinct() || !function.order_bys().is_empty()
-    {
-        return Ok(None);
+/// The state of such a call is a copy of its arguments.
+fn is_selection(function_name: &str) -> bool {
+    function_name.starts_with("arg_")
+}
+
+/// An aggregate call on the join's output and the flags.
+#[derive(PartialEq)]
+struct PairCall {
+    arguments: Vec<Expression>,
+    filter: Option<Expression>,
+}
+
+impl PairCall {
+    fn map_expressions(&self, mut map: impl FnMut(&Expression) -> Result<Expression>) -> Result<Self> {
+        Ok(Self {
+            arguments: self.arguments.iter().map(&mut map).try_collect()?,
+            filter: self.filter.as_ref().map(map).transpose()?,
+        })
     }
-    let (mut left_conditions, mut right_conditions) = (Vec::new(), Vec::new());
-    for condition in filter.into_iter().flat_map(split_conjunction) {
-        match (right.bind_expression(condition), left.bind_expression(condition)) {
-            (Some(condition), _) => right_conditions.push(condition),
-            (_, Some(condition)) => left_conditions.push(condition),
-            _ => return Ok(None),
+}
+
+/// Adds calls on right rows to a specification, and expresses the aggregate's states on the operator's output.
+struct CallBuilder<'a> {
+    specification: BandSpecification,
+    columns: &'a [SideColumns; 2],
+    left_schema: &'a Schema,
+    /// The join's output and the flags.
+    pair_schema: SchemaRef,
+}
+
+impl CallBuilder<'_> {
+    /// Returns the state columns of a call on right rows. Equal calls share them.
+    fn add_right_call(
+        &mut self,
+        name: &str,
+        arguments: Vec<Expression>,
+        filter: Option<Expression>,
+        guard: Option<Expression>,
+    ) -> Result<Vec<Expression>> {
+        let calls = &mut self.specification.calls;
+        let is_equal = |call: &BandCall| {
+            call.function.name() == name && call.function.expressions() == arguments && call.filter == filter
+        };
+        let index = calls.iter().position(is_equal).unwrap_or(calls.len());
+        match calls.get_mut(index) {
+            Some(call) => {
+                call.guard = call
+                    .guard
+                    .take()
+                    .zip(guard)
+                    .map(|(old, new)| Arc::new(BinaryExpr::new(old, Operator::Or, new)) as _)
+            }
+            None => calls.push(BandCall {
+                guard,
+                ..BandCall::try_new(name, arguments, filter, &self.specification.right_schema)?
+            }),
         }
+        let state_counts: Vec<usize> =
+            calls[index..].iter().map(|call| call.function.state_fields().map(|fields| fields.len())).try_collect()?;
+        let columns = list_columns(&*self.specification.create_output_schema(self.left_schema)?);
+        Ok(columns[columns.len() - state_counts.iter().sum::<usize>()..][..state_counts[0]].to_vec())
     }
-    let mut aggregate_right_rows = |name: &str, arguments: Vec<Expression>| -> Result<Vec<Expression>> {
-        let start = specification.create_output_schema(left_schema)?.fields().len();
-        let filter = conjunction_opt(right_conditions.iter().cloned());
-        specification.calls.push(BandCall::try_new(name, arguments, filter, &specification.right_schema)?);
-        Ok(list_columns(&*specification.create_output_schema(left_schema)?).split_off(start))
-    };
-    let right_arguments = arguments.iter().map(|argument| right.bind_expression(argument)).collect_vec();
-    let left_indices = right_arguments.iter().positions(Option::is_none);
-    let left_arguments = left_indices.map(|index| Some((index, left.bind_expression(&arguments[index])?)));
-    let Some(left_arguments) = left_arguments.collect::<Option<Vec<_>>>() else { return Ok(None) };
-    let states = if is_selection || left_arguments.is_empty() {
-        let arguments = right_arguments.into_iter().map(|argument| argument.unwrap_or_else(|| lit(0_i64)));
-        let mut states = aggregate_right_rows(name, arguments.collect())?;
-        for (index, argument) in left_arguments {
-            states[index] = Arc::new(CaseExpr::try_new(None, vec![(test_not_null(&states[index]), argument)], None)?);
+
+    /// Returns the state columns of `function` for the rows that satisfy all `guards`.
+    fn add_call(
+        &mut self,
+        function: &AggregateFunctionExpr,
+        call: &PairCall,
+        guards: &[Expression],
+    ) -> Result<Option<Vec<Expression>>> {
+        let schema = self.specification.create_output_schema(self.left_schema)?;
+        let mut parts = call.arguments.iter().chain(call.filter.iter().flat_map(split_conjunction));
+        let Some(condition) = parts.find_map(|part| find_left_condition(part, self.columns, &schema)) else {
+            return self.add_separable_call(function, call, conjunction_opt(guards.iter().cloned()));
+        };
+        let Some(left_condition) =
+            self.columns[0].bind_expression(&condition).filter(|_| guards.len() < MAX_CONDITION_DEPTH)
+        else {
+            return Ok(None);
+        };
+        let [if_true, if_false, if_null] = [Some(true), Some(false), None]
+            .map(|value| call.map_expressions(|part| assume_condition(part, &condition, value, &self.pair_schema)));
+        let (if_true, if_false, if_null) = (if_true?, if_false?, if_null?);
+        let compare_condition = |operator, value: bool| {
+            Arc::new(BinaryExpr::new(Arc::clone(&left_condition), operator, lit(value))) as Expression
+        };
+        let mut cases = vec![(Arc::clone(&left_condition), if_true)];
+        match if_false == if_null {
+            true => cases.push((compare_condition(Operator::IsDistinctFrom, true), if_false)),
+            false => cases.extend([
+                (compare_condition(Operator::Eq, false), if_false),
+                (is_null(Arc::clone(&left_condition))?, if_null),
+            ]),
         }
-        states
-    } else {
-        let (value, count) = (&left_arguments[0].1, aggregate_right_rows("count", vec![lit(1_i64)])?.remove(0));
-        left_conditions.push(Arc::new(BinaryExpr::new(Arc::clone(&count), Operator::Gt, lit(0_i64))));
-        left_conditions.push(test_not_null(value));
-        vec![match AggregateId::identify_function(function.fun()) {
-            Some(AggregateId::Count) => count,
-            Some(AggregateId::Min | AggregateId::Max) => Arc::clone(value),
-            Some(AggregateId::Sum) => multiply_by_count(value, &count, function.field().data_type()),
-            _ => return Ok(None),
-        }]
-    };
-    // A state of NULLs is skipped when it is merged, but that of `count` is not nullable.
-    let empty_state = (AggregateId::identify_function(function.fun()) == Some(AggregateId::Count)).then(|| lit(0_i64));
-    let condition = conjunction_opt(left_conditions);
-    let apply_condition = |state: Expression| match &condition {
-        Some(condition) => {
-            Ok(Arc::new(CaseExpr::try_new(None, vec![(Arc::clone(condition), state)], empty_state.clone())?) as _)
+        let mut branches = vec![Vec::new(); function.state_fields()?.len()];
+        for (guard, call) in cases {
+            let Some(states) = self.add_call(function, &call, &[guards, std::slice::from_ref(&guard)].concat())? else {
+                return Ok(None);
+            };
+            std::iter::zip(&mut branches, states)
+                .for_each(|(branches, state)| branches.push((Arc::clone(&guard), state)));
         }
-        None => Ok(state),
-    };
-    let states = states.into_iter().map(apply_condition).collect::<Result<Vec<Expression>>>()?;
-    let schema = specification.create_output_schema(left_schema)?;
-    let has_state_types = std::iter::zip(&states, function.state_fields()?)
-        .all(|(state, field)| state.data_type(&schema).is_ok_and(|data_type| data_type == *field.data_type()));
-    Ok(has_state_types.then_some(states))
+        let select_state = |mut branches: Vec<(Expression, Expression)>| {
+            let otherwise = branches.pop().map(|(_, state)| state);
+            Ok(Some(Arc::new(CaseExpr::try_new(None, branches, otherwise)?) as Expression))
+        };
+        branches.into_iter().map(select_state).collect()
+    }
+
+    /// Like [`Self::add_call`], if each argument and each conjunct of the filter reads one input.
+    fn add_separable_call(
+        &mut self,
+        function: &AggregateFunctionExpr,
+        PairCall { arguments, filter }: &PairCall,
+        guard: Option<Expression>,
+    ) -> Result<Option<Vec<Expression>>> {
+        let (name, [left, right]) = (function.fun().name(), self.columns);
+        let (mut left_conditions, mut right_conditions) = (Vec::new(), Vec::new());
+        for condition in filter.iter().flat_map(split_conjunction) {
+            match (right.bind_expression(condition), left.bind_expression(condition)) {
+                (Some(condition), _) => right_conditions.push(condition),
+                (_, Some(condition)) => left_conditions.push(condition),
+                _ => return Ok(None),
+            }
+        }
+        let right_filter = conjunction_opt(right_conditions);
+        let right_arguments = arguments.iter().map(|argument| right.bind_expression(argument)).collect_vec();
+        let left_indices = right_arguments.iter().positions(Option::is_none);
+        let left_arguments = left_indices.map(|index| Some((index, left.bind_expression(&arguments[index])?)));
+        let Some(left_arguments) = left_arguments.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        let states = if is_selection(name) || left_arguments.is_empty() {
+            let arguments = right_arguments.into_iter().map(|argument| argument.unwrap_or_else(|| lit(0_i64)));
+            let mut states = self.add_right_call(name, arguments.collect(), right_filter, guard)?;
+            for (index, argument) in left_arguments {
+                states[index] =
+                    Arc::new(CaseExpr::try_new(None, vec![(test_not_null(&states[index]), argument)], None)?);
+            }
+            states
+        } else {
+            let (value, count) =
+                (&left_arguments[0].1, self.add_right_call("count", vec![lit(1_i64)], right_filter, guard)?.remove(0));
+            left_conditions.push(Arc::new(BinaryExpr::new(Arc::clone(&count), Operator::Gt, lit(0_i64))));
+            left_conditions.push(test_not_null(value));
+            vec![match AggregateId::identify_function(function.fun()) {
+                Some(AggregateId::Count) => count,
+                Some(AggregateId::Min | AggregateId::Max) => Arc::clone(value),
+                Some(AggregateId::Sum) => multiply_by_count(value, &count, function.field().data_type()),
+                _ => return Ok(None),
+            }]
+        };
+        // A state of NULLs is skipped when it is merged, but that of `count` is not nullable.
+        let empty_state =
+            (AggregateId::identify_function(function.fun()) == Some(AggregateId::Count)).then(|| lit(0_i64));
+        let condition = conjunction_opt(left_conditions);
+        let apply_condition = |state: Expression| match &condition {
+            Some(condition) => {
+                Ok(Arc::new(CaseExpr::try_new(None, vec![(Arc::clone(condition), state)], empty_state.clone())?) as _)
+            }
+            None => Ok(state),
+        };
+        let states = states.into_iter().map(apply_condition).collect::<Result<Vec<Expression>>>()?;
+        let schema = self.specification.create_output_schema(self.left_schema)?;
+        let has_state_types = std::iter::zip(&states, function.state_fields()?)
+            .all(|(state, field)| state.data_type(&schema).is_ok_and(|data_type| data_type == *field.data_type()));
+        Ok(has_state_types.then_some(states))
+    }
 }
 
 impl BandAggregation {
@@ -186,36 +294,80 @@ impl BandAggregation {
                 _ => Arc::new(UnKnownColumn::new("other_input")),
             }
         };
-        let [left_columns, right_columns] = [left_side, 1 - left_side].map(|side| {
-            let columns = band.output.sources.iter().flatten().map(|&source| bind_column(side, source));
-            substitute_all(&pipeline.columns, &columns.collect_vec()).map(SideColumns)
+        let mut columns = [left_side, 1 - left_side].map(|side| {
+            SideColumns(band.output.sources.iter().flatten().map(|&source| bind_column(side, source)).collect())
         });
-        let columns = [left_columns?, right_columns?];
-        let group_keys = aggregate.group_expr().input_exprs().into_iter().map(|key| columns[0].bind_expression(&key));
-        let Some(group_keys) = group_keys.collect() else { return Ok(None) };
-        let mut specification = BandSpecification {
+        let (left_schema, right_schema) = (&*schemas[left_side], Arc::clone(&schemas[1 - left_side]));
+        let time_type = right_time.data_type(&right_schema)?;
+        let mut collector = ThresholdCollector {
+            columns: &columns,
+            left_schema,
+            right_time: &right_time,
+            time_type,
+            thresholds: Vec::new(),
+        };
+        let mut lower_expression =
+            |expression: &Expression| collector.replace_comparisons(pipeline.lower_expression(expression)?);
+        let group_keys: Vec<_> =
+            aggregate.group_expr().input_exprs().iter().map(&mut lower_expression).try_collect()?;
+        let mut calls = Vec::new();
+        for (function, filter) in std::iter::zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
+            let name = function.fun().name();
+            if !(is_selection(name) || REDUCTION_NAMES.contains(&name))
+                || function.is_distinct()
+                || !function.order_bys().is_empty()
+            {
+                return Ok(None);
+            }
+            calls.push(
+                PairCall { arguments: function.expressions(), filter: filter.clone() }
+                    .map_expressions(&mut lower_expression)?,
+            );
+        }
+        let specification = BandSpecification {
             left_keys: left.keys.clone(),
             bounds,
-            right_schema: Arc::clone(&schemas[1 - left_side]),
+            thresholds: collector.thresholds,
+            right_schema,
             right_keys: right.keys.clone(),
             right_time,
             calls: Vec::new(),
             pads_unmatched_rows,
         };
-        let mut states = Vec::new();
-        for (function, filter) in std::iter::zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
-            match add_call(&mut specification, (function, filter.as_ref()), &columns, &schemas[left_side])? {
+        let flags =
+            list_columns(&*specification.create_output_schema(left_schema)?).split_off(left_schema.fields().len());
+        columns[1].0.extend(flags.iter().map(|_| Arc::new(UnKnownColumn::new("flag")) as Expression));
+        columns[0].0.extend(flags);
+        let Some(group_keys) = group_keys.iter().map(|key| columns[0].bind_expression(key)).collect() else {
+            return Ok(None);
+        };
+        let pair_schema = specification.create_output_schema(&pipeline.source.schema())?;
+        let (mut builder, mut states) =
+            (CallBuilder { specification, columns: &columns, left_schema, pair_schema }, Vec::new());
+        for (function, call) in std::iter::zip(aggregate.aggr_expr(), &calls) {
+            match builder.add_call(function, call, &[])? {
                 Some(columns) => states.extend(columns),
                 None => return Ok(None),
             }
         }
-        let (join, specification) = (Arc::clone(&pipeline.source), Arc::new(specification));
+        let (join, specification) = (Arc::clone(&pipeline.source), Arc::new(builder.specification));
         Ok(Some(Self { join, left_side, specification, group_keys, states }))
     }
 
     /// Returns the left and the right input of `join`, whose children are in the order of `self.join`'s.
     pub fn get_inputs(&self, join: &Plan) -> [Plan; 2] {
         [self.left_side, 1 - self.left_side].map(|side| Arc::clone(join.children()[side]))
+    }
+
+    /// Returns the group keys that read no flag, and the most segments of one band that the others can distinguish.
+    pub fn separate_group_keys(&self) -> (Vec<Expression>, usize) {
+        let column_count = self.join.children()[self.left_side].schema().fields().len();
+        let reads_left_input =
+            |key: &&Expression| collect_columns(key).iter().all(|column| column.index() < column_count);
+        let keys = self.group_keys.iter().filter(reads_left_input).cloned().collect_vec();
+        let segment_count =
+            if keys.len() < self.group_keys.len() { self.specification.thresholds.len() + 1 } else { 1 };
+        (keys, segment_count)
     }
 
     /// True if the left rows of a group have one band, and one value of `key`.

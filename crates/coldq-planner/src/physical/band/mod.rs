@@ -1,6 +1,7 @@
 //! Recognizes the hash joins and nested loop joins that are band joins.
 
 mod aggregation;
+mod conditions;
 mod difference;
 mod open_bounds;
 #[cfg(test)]
