@@ -42,6 +42,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [One planner and one cost model](one-planner.md)
 - [Cutting a plan into stages](plan-distribution.md)
 - [Stages in sequence](critical-paths.md)
+- [Scans that waited for each other](scans-in-sequence.md)
 - [Copied expressions and plans](copied-expressions.md)
 - [Ordering inner joins](join-order.md)
 - [Small join inputs and self-joins](join-inputs.md)

@@ -59,4 +59,4 @@ def test_plans_read_only_the_needed_days_symbols_and_columns(tmp_path):
             if query.name.startswith(WHOLE_MARKET_PREFIXES):
                 assert scanned_bytes >= MAX_SCANNED_BYTES[query.name] * 0.9, description
             if query.name in JOIN_PRUNED_NAMES:
-                assert "prune" in [stage["label"] for stage in estimate["stages"]], description
+                assert any("prune" in stage["label"] for stage in estimate["stages"]), description

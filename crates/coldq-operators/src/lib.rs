@@ -6,6 +6,7 @@ pub mod asof;
 pub mod band;
 mod batch_buffer;
 mod batches;
+mod buffer_rows;
 pub mod capture;
 pub mod cells;
 mod expressions;
@@ -30,6 +31,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 
+pub use crate::buffer_rows::BufferRows;
 pub use crate::hash_join::{NearestHint, bind_filter_operand};
 pub use crate::specialize::{SPECIALIZER, specialize_node};
 pub use crate::spill_files::{SpillDisk, is_spill_limit_error};
@@ -47,7 +49,9 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     &asof::AsofJoinCodec,
     &asof::AsofSideOutputCodec,
     &cells::SelectPieceCodec,
+    OperatorCodec::<BufferRows>::INSTANCE,
     OperatorCodec::<asof::HistoryScan>::INSTANCE,
+    OperatorCodec::<asof::ShareRightScan>::INSTANCE,
     OperatorCodec::<band::BandAggregate>::INSTANCE,
     OperatorCodec::<band::BandJoin>::INSTANCE,
     OperatorCodec::<band::ReadCellOutput>::INSTANCE,

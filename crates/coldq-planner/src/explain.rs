@@ -1,11 +1,13 @@
 //! Describes stages for `EXPLAIN` and for progress displays.
 
+use std::collections::HashSet;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use coldq_fragment::{OutputPlan, Partitioner, Plan, Routing};
-use coldq_operators::specialize_node;
+use coldq_fragment::{Operator, OutputPlan, Partitioner, Plan, Routing};
+use coldq_operators::asof::ShareRightScan;
 use coldq_operators::window::get_window_expressions;
+use coldq_operators::{BufferRows, specialize_node};
 use coldq_protocol::SizeCondition;
 use datafusion::error::Result;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -39,7 +41,7 @@ pub(crate) fn create_stage_label(outputs: &[OutputPlan]) -> String {
 }
 
 pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
-    let mut text = String::new();
+    let (mut text, mut written_nodes) = (String::new(), HashSet::new());
     for (stage_index, (stage, draft)) in std::iter::zip(&stages.graph.stages, &stages.drafts).enumerate() {
         let (label, task_count, seconds) = (&stage.label, stage.task_count, stage.estimated_task_seconds);
         let sizing = if stage.is_elastic { ", elastic" } else { "" };
@@ -56,13 +58,20 @@ pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
             let destination = if is_result { "result".to_owned() } else { describe_routing(&output.routing) };
             writeln!(text, "  output {output_index}: {destination}")?;
             // A side output repeats the nodes of the main plan below its own.
-            write_tree(&mut text, &output.plan, 2, !output.is_side_output)?;
+            write_tree(&mut text, &output.plan, 2, !output.is_side_output, &mut written_nodes)?;
         }
     }
     Ok(text)
 }
 
-fn write_tree(text: &mut String, node: &Plan, depth: usize, includes_children: bool) -> Result<()> {
+/// Writes the children of a node that runs once for several readers only at its first occurrence.
+fn write_tree(
+    text: &mut String,
+    node: &Plan,
+    depth: usize,
+    includes_children: bool,
+    written_nodes: &mut HashSet<usize>,
+) -> Result<()> {
     let has_two_implementations =
         node.downcast_ref::<AggregateExec>().is_some_and(|aggregate| !aggregate.group_expr().is_empty())
             || node.is::<HashJoinExec>()
@@ -71,8 +80,13 @@ fn write_tree(text: &mut String, node: &Plan, depth: usize, includes_children: b
     let is_fallback = has_two_implementations && Arc::ptr_eq(node, &specialize_node(Arc::clone(node))?);
     let suffix = if is_fallback { ", implementation=DataFusion" } else { "" };
     writeln!(text, "{}{}{suffix}", "  ".repeat(depth), describe_node(node)?)?;
-    let mut children = node.children().into_iter().filter(|_| includes_children);
-    children.try_for_each(|child| write_tree(text, child, depth + 1, true))
+    let is_shared = BufferRows::find_in(node).is_some() || ShareRightScan::find_in(node).is_some();
+    let is_repeated = !written_nodes.insert(Arc::as_ptr(node).addr());
+    // The joins that share a scan have the same inputs.
+    let is_first_join = |index: usize| index == 0 || ShareRightScan::find_in(node).is_none();
+    let mut children =
+        node.children().into_iter().enumerate().filter(|_| includes_children && !(is_shared && is_repeated));
+    children.try_for_each(|(index, child)| write_tree(text, child, depth + 1, is_first_join(index), written_nodes))
 }
 
 fn describe_routing(routing: &Routing) -> String {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coldq_fragment::{ExchangeInput, Operator, OutputPlan, Plan, Routing, encode_program};
+use coldq_operators::BufferRows;
 use coldq_protocol::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
 use coldq_scan::TableScanExec;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -116,6 +117,27 @@ impl StageBuilder {
             max_row_count: f64::INFINITY,
             broadcast_plan: None,
         }
+    }
+
+    /// If `rows` reads one output of a single task that runs under the current conditions, returns those rows in that task.
+    pub fn read_in_producer(&mut self, rows: Fragment) -> Result<Fragment> {
+        let Some(&[source]) = ExchangeInput::find_in(&rows.plan).map(ExchangeInput::get_sources) else {
+            return Ok(rows);
+        };
+        let draft = &mut self.drafts[source.stage_index as usize];
+        let output = &mut draft.outputs[source.output_index as usize];
+        let is_local =
+            draft.task_count == 1 && draft.conditions == self.conditions && output.routing.partition_count == 1;
+        if !is_local || output.is_side_output || rows.stage_index.is_some() {
+            return Ok(rows);
+        }
+        if BufferRows::find_in(&output.plan).is_none() {
+            output.plan = BufferRows::default().into_plan(vec![Arc::clone(&output.plan)])?;
+        }
+        Ok(Fragment {
+            stage_index: Some(source.stage_index),
+            ..Fragment::new(Arc::clone(&output.plan), 1, rows.row_count)
+        })
     }
 
     /// Sets the plan that an intermediate level of the exchange of `output` runs.

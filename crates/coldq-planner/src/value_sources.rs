@@ -29,7 +29,7 @@ fn get_literal_batch(node: &Plan) -> Option<RecordBatch> {
 }
 
 /// Returns values on a child of `node` such that each output row has those of one row of the child.
-fn list_copied_values(node: &Plan, child_index: usize) -> Vec<Option<Expression>> {
+pub(crate) fn list_copied_values(node: &Plan, child_index: usize) -> Vec<Option<Expression>> {
     let (child_schema, values) = (node.children()[child_index].schema(), list_child_values(node, child_index));
     match JoinColumns::detect(node) {
         Some(join) if !matches!(join.join_type, JoinType::Inner | JoinType::LeftSemi | JoinType::RightSemi) => {

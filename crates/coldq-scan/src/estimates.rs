@@ -12,6 +12,7 @@ use datafusion::common::{ScalarValue, Statistics};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, IsNotNullExpr, LikeExpr, NotExpr};
 use datafusion::physical_expr::utils::collect_columns;
+use itertools::Itertools;
 
 use crate::Split;
 use crate::definition::ScanDefinition;
@@ -24,6 +25,8 @@ const MIN_RANGE_SELECTIVITY: f64 = 1e-4;
 const DEFAULT_DISTINCT_COUNT: f64 = 1000.0;
 /// Estimates are computed from at most this many splits.
 const MAX_SAMPLE_SIZE: usize = 2000;
+/// The maxima of fewer containers say little about the values below them.
+const MIN_MAXIMUM_COUNT: usize = 20;
 const VIEW_BYTES: usize = 16;
 
 /// The share of the rows that the most frequent value of a column is assumed to have.
@@ -90,6 +93,21 @@ impl Estimator<'_> {
         self.list_numeric_ranges(operand).into_iter().zip(&self.containers.row_counts).map(estimate_container).collect()
     }
 
+    /// Returns a low estimate of the fraction of the values above `limit`, from the maxima of the containers' `ranges`.
+    ///
+    /// If nine in ten containers of `n` rows have a value of at least `x`, then `ln(10) / n` of the values are that large.
+    /// Between `limit` and `x`, values are assumed to be no sparser than between `x` and the largest maximum.
+    fn estimate_tail_fraction(&self, ranges: &[Option<(f64, f64)>], limit: f64) -> f64 {
+        let maxima = ranges.iter().flatten().map(|range| range.1).sorted_by(f64::total_cmp).collect_vec();
+        if maxima.len() < MIN_MAXIMUM_COUNT || maxima[maxima.len() / 10] < limit {
+            return 0.0;
+        }
+        let (decile, largest) = (maxima[maxima.len() / 10], maxima[maxima.len() - 1]);
+        let factor = if decile < largest { (largest - limit) / (largest - decile) } else { 1.0 };
+        let mean_row_count = self.containers.row_counts.iter().sum::<u64>() as f64 / ranges.len() as f64;
+        factor * std::f64::consts::LN_10 / mean_row_count
+    }
+
     /// Returns the operand and the estimates of a comparison such as `operand < literal` on uniform values.
     fn estimate_range<'e>(&self, expression: &'e Expression) -> Option<(&'e Expression, Vec<f64>)> {
         let binary = expression.downcast_ref::<BinaryExpr>()?;
@@ -104,10 +122,12 @@ impl Estimator<'_> {
         };
         let limit = convert_to_floats(&ColumnarValue::Scalar(literal.clone()), 1)?.iter().next()??;
         let has_long_tail = self.assumption == Assumption::Low && !is_upper_limit && literal.data_type().is_numeric();
+        let ranges = self.list_numeric_ranges(operand);
+        let min_tail_fraction = if has_long_tail { self.estimate_tail_fraction(&ranges, limit) } else { 0.0 };
         let estimate_container = |range: Option<(f64, f64)>| match range {
             // Sizes and prices follow a power law.
             Some((minimum, maximum)) if has_long_tail && (minimum.max(1.0)..maximum).contains(&limit) => {
-                (minimum.max(1.0) / limit).min((maximum - limit) / (maximum - minimum))
+                (minimum.max(1.0) / limit).max(min_tail_fraction).min((maximum - limit) / (maximum - minimum))
             }
             Some((minimum, maximum)) if minimum < maximum && limit.is_finite() => {
                 let fraction_below = ((limit - minimum) / (maximum - minimum)).clamp(0.0, 1.0);
@@ -116,7 +136,7 @@ impl Estimator<'_> {
             _ if self.assumption == Assumption::Low => LOW_SELECTIVITY,
             _ => 2.0 * DEFAULT_SELECTIVITY,
         };
-        Some((operand, self.list_numeric_ranges(operand).into_iter().map(estimate_container).collect()))
+        Some((operand, ranges.into_iter().map(estimate_container).collect()))
     }
 
     fn estimate_predicate(&self, expression: &Expression) -> Vec<f64> {

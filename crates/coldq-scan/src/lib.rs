@@ -24,6 +24,7 @@ mod sort_advice;
 mod split;
 mod time_buckets;
 mod top_rows;
+mod value_lists;
 mod virtual_columns;
 
 pub use codec::TableScanCodec;
@@ -42,6 +43,7 @@ pub use runtime_filter::RuntimeFilter;
 pub use sort_advice::SortAdvice;
 pub use split::{ScanFile, Split, divide_splits};
 pub use top_rows::TopRows;
+pub use value_lists::UnitedScan;
 
 /// Wraps `error` so that the worker reports it as transient or deterministic.
 fn convert_error(error: coldq_catalog::CatalogError) -> datafusion::error::DataFusionError {

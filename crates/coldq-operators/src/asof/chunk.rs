@@ -40,21 +40,26 @@ impl<T: EncodedTime> LeftEntries<T> {
         Self { key_ids: Vec::with_capacity(entry_count), times: Vec::with_capacity(entry_count) }
     }
 
-    /// `probe_filters` is empty, or selects for each probe the rows to look up.
+    /// `probe_filters` is empty, or selects for each probe the rows to look up. `get_key_ids` identifies keys of rows.
     pub fn append_batch(
         &mut self,
         specification: &AsofSpecification,
         probe_filters: &[Expression],
         rows: RecordBatch,
-        row_key_ids: &[u32],
+        mut get_key_ids: impl FnMut(&[Expression], &RecordBatch) -> Result<Vec<u32>>,
     ) -> Result<LeftBatch> {
-        let keys = evaluate_expressions(&specification.left_keys, &rows)?;
-        let key_nulls =
-            keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()));
+        let (mut row_key_ids, mut key_nulls) = (Vec::new(), None);
         let all_rows = BooleanBuffer::new_set(rows.num_rows());
         let mut batch =
             LeftBatch { rows, first_entry: self.key_ids.len(), valid_rows: Vec::new(), local_rows: Vec::new() };
         for (probe_index, probe) in specification.probes.iter().enumerate() {
+            if probe_index == 0 || probe.left_keys != specification.probes[probe_index - 1].left_keys {
+                let keys = specification.list_all_left_keys(probe);
+                row_key_ids = get_key_ids(&keys, &batch.rows)?;
+                key_nulls = evaluate_expressions(&keys, &batch.rows)?
+                    .iter()
+                    .fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()));
+            }
             let time_array = evaluate_to_array(&probe.left_time, &batch.rows)?;
             let nulls = NullBuffer::union(key_nulls.as_ref(), time_array.logical_nulls().as_ref());
             let valid_rows = nulls.map_or_else(|| all_rows.clone(), NullBuffer::into_inner);
@@ -63,7 +68,7 @@ impl<T: EncodedTime> LeftEntries<T> {
                 None => all_rows.clone(),
             };
             let first_entry = self.key_ids.len();
-            self.key_ids.extend_from_slice(row_key_ids);
+            self.key_ids.extend_from_slice(&row_key_ids);
             self.times.extend(T::encode_array(&time_array, specification.direction == Direction::Forward)?);
             let (key_ids, times) = (&mut self.key_ids[first_entry..], &mut self.times[first_entry..]);
             mask_null_rows(key_ids, Some(&NullBuffer::new(&valid_rows & &local_rows)));

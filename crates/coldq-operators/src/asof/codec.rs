@@ -18,8 +18,9 @@ use crate::cells::PieceSelection;
 struct JoinRecord {
     left_keys: Vec<Vec<u8>>,
     right_keys: Vec<Vec<u8>>,
-    /// Each probe's left time and strictness.
-    probes: Vec<(Vec<u8>, bool)>,
+    probed_right_keys: Vec<Vec<u8>>,
+    /// Each probe's left keys, left time and strictness.
+    probes: Vec<(Vec<Vec<u8>>, Vec<u8>, bool)>,
     right_time: Vec<u8>,
     tie_breakers: EncodedSortKeys,
     scan_key_index: Option<usize>,
@@ -65,10 +66,13 @@ impl NodeCodec for AsofJoinCodec {
                 ModeRecord::Cell { probe_filter_slot: Some(context.add_task_parameters(parameters)?), pieces }
             }
         };
-        let encode_probe = |probe: &Probe| Ok((context.encode_expression(&probe.left_time)?, probe.is_strict));
+        let encode_probe = |Probe { left_keys, left_time, is_strict }: &Probe| {
+            Ok((context.encode_expressions(left_keys)?, context.encode_expression(left_time)?, *is_strict))
+        };
         encode_record(&JoinRecord {
             left_keys: context.encode_expressions(&specification.left_keys)?,
             right_keys: context.encode_expressions(&specification.right_keys)?,
+            probed_right_keys: context.encode_expressions(&specification.probed_right_keys)?,
             probes: specification.probes.iter().map(encode_probe).collect::<Result<_>>()?,
             right_time: context.encode_expression(&specification.right_time)?,
             tie_breakers: encode_sort_keys(&specification.tie_breakers, context)?,
@@ -106,12 +110,14 @@ impl NodeCodec for AsofJoinCodec {
                 JoinMode::Cell { probe_filters: Arc::new([filters]), pieces: None }
             }
         };
-        let decode_probe = |(left_time, is_strict): (Vec<u8>, bool)| {
-            Ok(Probe { left_time: context.decode_expression(&left_time, &left_schema)?, is_strict })
+        let decode_probe = |(left_keys, left_time, is_strict): (Vec<Vec<u8>>, Vec<u8>, bool)| {
+            let left_keys = context.decode_expressions(&left_keys, &left_schema)?;
+            Ok(Probe { left_keys, left_time: context.decode_expression(&left_time, &left_schema)?, is_strict })
         };
         let specification = AsofSpecification {
             left_keys: context.decode_expressions(&record.left_keys, &left_schema)?,
             right_keys: context.decode_expressions(&record.right_keys, &right_schema)?,
+            probed_right_keys: context.decode_expressions(&record.probed_right_keys, &right_schema)?,
             probes: record.probes.into_iter().map(decode_probe).collect::<Result<_>>()?,
             right_time: context.decode_expression(&record.right_time, &right_schema)?,
             tie_breakers: decode_sort_keys(record.tie_breakers, &children[1], context)?,

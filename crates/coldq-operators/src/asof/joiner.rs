@@ -66,12 +66,12 @@ impl<T: EncodedTime> ChunkJoiner<T> {
         reservation: MemoryReservation,
         context: Arc<TaskContext>,
     ) -> Result<Self> {
-        let mut interner = KeyInterner::try_new(&specification.right_keys, &right_schema)?;
+        let mut interner = KeyInterner::try_new(&specification.list_all_right_keys(), &right_schema)?;
         let entry_count = specification.probes.len() * batches.iter().map(RecordBatch::num_rows).sum::<usize>();
         let (mut entries, mut left_batches) = (LeftEntries::<T>::with_capacity(entry_count), Vec::new());
         for rows in batches {
-            let key_ids = interner.intern_keys(&specification.left_keys, &rows)?;
-            left_batches.push(entries.append_batch(&specification, probe_filters, rows, &key_ids)?);
+            let intern_keys = |keys: &[Expression], rows: &RecordBatch| interner.intern_keys(keys, rows);
+            left_batches.push(entries.append_batch(&specification, probe_filters, rows, intern_keys)?);
         }
         let matcher = Matcher::new(
             &entries.key_ids,
@@ -109,6 +109,7 @@ impl<T: EncodedTime> ChunkJoiner<T> {
         let max_match_bytes = get_memory_share(&self.context, MATCH_MEMORY_DIVISOR);
         let specification = &self.specification;
         let is_reversed = specification.direction == Direction::Forward;
+        let right_keys = specification.list_all_right_keys();
         while let Some(batch) = batches.try_next().await? {
             let time_array = evaluate_to_array(&specification.right_time, &batch)?;
             let key_count = self.interner.get_key_count();
@@ -117,8 +118,8 @@ impl<T: EncodedTime> ChunkJoiner<T> {
                 && (key_count - self.left_key_count) * self.matcher.get_store().compute_mean_row_bytes()
                     < max_match_bytes / 4;
             let mut key_ids = match should_add_keys {
-                true => self.interner.intern_keys(&specification.right_keys, &batch)?,
-                false => self.interner.find_keys(&specification.right_keys, &batch)?,
+                true => self.interner.intern_keys(&right_keys, &batch)?,
+                false => self.interner.find_keys(&right_keys, &batch)?,
             };
             if let Some(unindexed_rows) = self.unindexed_rows.as_mut().filter(|_| !should_add_keys) {
                 let is_unindexed =

@@ -19,6 +19,7 @@ mod matcher;
 mod reader;
 mod right_index;
 mod row_store;
+mod shared_scan;
 mod side_output;
 mod specification;
 #[cfg(test)]
@@ -29,5 +30,6 @@ pub(crate) use codec::{AsofJoinCodec, AsofSideOutputCodec};
 pub use exec::{AsofJoinExec, JoinMode};
 pub use history::{DictionaryProbe, HistoryScan};
 pub use reader::{INDEX_BYTES_PER_LOCAL_PROBE, INDEX_BYTES_PER_PROBE};
+pub use shared_scan::ShareRightScan;
 pub use side_output::{AsofSideOutputExec, SideOutput};
 pub use specification::{AsofSpecification, Deferral, Direction, OutputColumn, Probe};

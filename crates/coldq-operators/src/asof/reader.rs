@@ -27,18 +27,18 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::AsofSpecification;
 use super::chunk::JoinedChunk;
 use super::exec::ChunkStream;
 use super::joiner::ChunkJoiner;
 use super::right_index::RightIndex;
+use super::{AsofSpecification, ShareRightScan};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{compact_batch, concatenate_batches, split_into_batches};
-use crate::get_slice_memory_size;
 use crate::specialize::get_specialized_node;
 use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input, get_memory_share};
 use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 use crate::time_encoding::EncodedTime;
+use crate::{BufferRows, get_slice_memory_size};
 
 /// The index's bytes for each probe of a left row, while it is built.
 pub const INDEX_BYTES_PER_PROBE: usize = 16;
@@ -84,7 +84,10 @@ pub(super) fn join_inputs<T: EncodedTime>(inputs: JoinInputs) -> ChunkStream {
 
 /// True if every execution of `plan` gives the same rows.
 pub(super) fn is_repeatable(plan: &Plan) -> Result<bool> {
-    let has_unrepeatable_node = plan.exists(|node| {
+    let result = plan.apply(|node| {
+        if BufferRows::find_in(node).is_some() || ShareRightScan::find_in(node).is_some() {
+            return Ok(TreeNodeRecursion::Jump);
+        }
         let node = get_specialized_node(node).unwrap_or(node);
         let is_source =
             node.is::<TableScanExec>() || node.is::<DataSourceExec>() || ExchangeInput::find_in(node).is_some();
@@ -95,9 +98,10 @@ pub(super) fn is_repeatable(plan: &Plan) -> Result<bool> {
             has_volatile_expression |= is_volatile(expression);
             Ok(TreeNodeRecursion::Continue)
         })?;
-        Ok(!is_stateless || has_volatile_expression || node.fetch().is_some())
+        let is_unrepeatable = !is_stateless || has_volatile_expression || node.fetch().is_some();
+        Ok(if is_unrepeatable { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     })?;
-    Ok(!has_unrepeatable_node)
+    Ok(result != TreeNodeRecursion::Stop)
 }
 
 struct ChunkReader {

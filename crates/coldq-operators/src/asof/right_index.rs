@@ -39,13 +39,14 @@ impl<T: EncodedTime> RightIndex<T> {
         reservation: MemoryReservation,
     ) -> Result<Self> {
         let is_reversed = specification.direction == Direction::Forward;
-        let mut interner = KeyInterner::try_new(&specification.right_keys, rows.schema_ref())?;
+        let right_keys = specification.list_all_right_keys();
+        let mut interner = KeyInterner::try_new(&right_keys, rows.schema_ref())?;
         let (mut key_ids, mut times) = (Vec::with_capacity(rows.num_rows()), Vec::with_capacity(rows.num_rows()));
         // The temporary arrays of a slice stay in the cache.
         for start in (0..rows.num_rows()).step_by(SLICE_ROW_COUNT) {
             let slice = rows.slice(start, SLICE_ROW_COUNT.min(rows.num_rows() - start));
             let time_array = evaluate_to_array(&specification.right_time, &slice)?;
-            key_ids.extend(interner.intern_keys(&specification.right_keys, &slice)?);
+            key_ids.extend(interner.intern_keys(&right_keys, &slice)?);
             mask_null_rows(&mut key_ids[start..], time_array.logical_nulls().as_ref());
             times.extend(T::encode_array(&time_array, is_reversed)?);
         }
@@ -83,9 +84,10 @@ impl<T: EncodedTime> RightIndex<T> {
     }
 
     pub fn join_batch(&mut self, rows: RecordBatch, probe_filters: &[Expression]) -> Result<JoinedChunk> {
-        let (row_count, key_ids) = (rows.num_rows(), self.interner.find_keys(&self.specification.left_keys, &rows)?);
+        let row_count = rows.num_rows();
+        let find_keys = |keys: &[Expression], rows: &RecordBatch| self.interner.find_keys(keys, rows);
         let mut entries = LeftEntries::<T>::with_capacity(row_count * self.hints.len());
-        let batch = entries.append_batch(&self.specification, probe_filters, rows, &key_ids)?;
+        let batch = entries.append_batch(&self.specification, probe_filters, rows, find_keys)?;
         let (mut matches, TimeIndex { key_offsets, entries: right_entries }) = (Vec::new(), &self.index);
         for (probe_index, hints) in self.hints.iter_mut().enumerate() {
             let find_match = |(&key_id, time): (&u32, &T)| {

@@ -30,9 +30,11 @@ impl Deferral {
     pub const UNMATCHED: Self = Self::Unmatched { required_columns: Vec::new() };
 }
 
-/// One look-up for each left row. A join has several when it computes several horizons in one pass.
+/// One look-up for each left row. A join has several when it computes several horizons or venues in one pass.
 #[derive(Debug, Clone)]
 pub struct Probe {
+    /// One for each of [`AsofSpecification::probed_right_keys`].
+    pub left_keys: Vec<Expression>,
     pub left_time: Expression,
     /// True if a right row with an equal time does not match.
     pub is_strict: bool,
@@ -52,8 +54,11 @@ pub enum OutputColumn {
 
 #[derive(Debug, Clone)]
 pub struct AsofSpecification {
+    /// The keys that all probes share. The inputs may be partitioned or filtered by them.
     pub left_keys: Vec<Expression>,
     pub right_keys: Vec<Expression>,
+    /// Further right keys, which each probe compares with its own left keys.
+    pub probed_right_keys: Vec<Expression>,
     pub probes: Vec<Probe>,
     pub right_time: Expression,
     /// The order of right rows with equal keys and times. The last wins in a backward join, and the first in a forward one.
@@ -73,10 +78,20 @@ pub struct AsofSpecification {
 }
 
 impl AsofSpecification {
+    /// Returns the shared keys, followed by those of `probe`.
+    pub fn list_all_left_keys(&self, probe: &Probe) -> Vec<Expression> {
+        [&self.left_keys[..], &probe.left_keys].concat()
+    }
+
+    pub fn list_all_right_keys(&self) -> Vec<Expression> {
+        [&self.right_keys[..], &self.probed_right_keys].concat()
+    }
+
     /// Returns an error unless both sides of every comparison have one type that the operator can order.
     pub fn check_types(&self, left_schema: &Schema, right_schema: &Schema) -> Result<()> {
         let times = self.probes.iter().map(|probe| (&probe.left_time, &self.right_time));
-        for (left, right) in self.left_keys.iter().zip(&self.right_keys).chain(times) {
+        let probed_keys = self.probes.iter().flat_map(|probe| probe.left_keys.iter().zip(&self.probed_right_keys));
+        for (left, right) in self.left_keys.iter().zip(&self.right_keys).chain(probed_keys).chain(times) {
             let (left_type, right_type) = (left.data_type(left_schema)?, right.data_type(right_schema)?);
             if left_type != right_type {
                 return plan_err!("an ASOF JOIN compares {left} of type {left_type} to {right} of type {right_type}");
@@ -91,11 +106,12 @@ impl AsofSpecification {
     }
 
     pub(super) fn iterate_expressions(&self) -> impl Iterator<Item = &Expression> {
-        let left_times = self.probes.iter().map(|probe| &probe.left_time);
+        let probe_values = self.probes.iter().flat_map(|probe| probe.left_keys.iter().chain([&probe.left_time]));
         self.left_keys
             .iter()
             .chain(&self.right_keys)
-            .chain(left_times)
+            .chain(&self.probed_right_keys)
+            .chain(probe_values)
             .chain([&self.right_time])
             .chain(self.tie_breakers.iter().map(|key| &key.expr))
             .chain(&self.right_outputs)
@@ -104,10 +120,13 @@ impl AsofSpecification {
 
 impl fmt::Display for AsofSpecification {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let keys = self.left_keys.iter().zip(&self.right_keys).map(|(left, right)| format!("{left} = {right}"));
+        let format_equality = |(left, right): (&Expression, &Expression)| format!("{left} = {right}");
+        let keys = self.left_keys.iter().zip(&self.right_keys).map(format_equality);
         let probes = self.probes.iter().map(|probe| {
             let operator = if self.direction == Direction::Backward { ">" } else { "<" };
-            format!("{} {operator}{} {}", probe.left_time, if probe.is_strict { "" } else { "=" }, self.right_time)
+            let inequality =
+                format!("{} {operator}{} {}", probe.left_time, if probe.is_strict { "" } else { "=" }, self.right_time);
+            probe.left_keys.iter().zip(&self.probed_right_keys).map(format_equality).chain([inequality]).join(" AND ")
         });
         write!(formatter, "keys=[{}], probes=[{}]", keys.format(", "), probes.format(", "))
     }

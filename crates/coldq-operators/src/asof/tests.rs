@@ -129,8 +129,11 @@ impl Case {
 
     fn build_join(&self, left: Plan, right: Plan, mode: JoinMode) -> Plan {
         let keys: Vec<Expression> = KEY_COLUMNS[..self.key_count].iter().copied().map(get_column).collect();
-        let build_probe =
-            |(index, &is_strict)| Probe { left_time: get_column(FIRST_HORIZON_COLUMN + index), is_strict };
+        let build_probe = |(index, &is_strict)| Probe {
+            left_keys: Vec::new(),
+            left_time: get_column(FIRST_HORIZON_COLUMN + index),
+            is_strict,
+        };
         let match_ids =
             (0..self.strict_probes.len()).map(|probe_index| OutputColumn::Right { probe_index, column_index: 0 });
         let output_columns: Vec<_> =
@@ -139,6 +142,7 @@ impl Case {
         let specification = AsofSpecification {
             left_keys: keys.clone(),
             right_keys: keys,
+            probed_right_keys: Vec::new(),
             probes: self.strict_probes.iter().enumerate().map(build_probe).collect(),
             right_time: get_column(TIME_COLUMN),
             tie_breakers: vec![PhysicalSortExpr::new_default(get_column(ID_COLUMN))],

@@ -105,7 +105,9 @@ impl ExtensionPlanner for AsofJoinPlanner {
         let specification = AsofSpecification {
             left_keys: join.on.iter().map(|(key, _)| plan_left(key)).collect::<Result<_>>()?,
             right_keys: join.on.iter().map(|(_, key)| plan_right(key)).collect::<Result<_>>()?,
+            probed_right_keys: Vec::new(),
             probes: vec![Probe {
+                left_keys: Vec::new(),
                 left_time: plan_left(&join.match_condition.left)?,
                 is_strict: matches!(operator, Operator::Gt | Operator::Lt),
             }],

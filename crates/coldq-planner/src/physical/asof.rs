@@ -3,7 +3,8 @@
 //! 1. A right input that reads one table becomes a bare scan. Its projection moves into the join, which
 //!    evaluates it only for matched rows.
 //! 2. A chain of joins to the same rows at shifted times becomes one join with several probes. If the left rows are few,
-//!    their times may be any.
+//!    their times may be any. Probes may look up different values of a further key, such as the venue. A
+//!    filter that selects one value becomes such a key.
 //! 3. The right scan loses the rows that are too late for every left row, and its history becomes a third child.
 
 use std::sync::Arc;
@@ -11,13 +12,13 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
 use coldq_operators::cells::create_time_literal;
-use coldq_scan::TableScanExec;
+use coldq_scan::{TableScanExec, UnitedScan};
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, IsNotNullExpr};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNotNullExpr, Literal};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
@@ -26,6 +27,7 @@ use itertools::Itertools;
 use crate::columns::{create_column, get_column_index};
 use crate::cost::estimate_row_bytes;
 use crate::distribute::cells::choose_cell_key;
+use crate::distribute::join_filter::is_filter_key_type;
 use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
 use crate::statistics::CardinalityEstimator;
 use crate::time_bounds::{TimeBounds, find_time_bounds, list_split_bounds, shift_bounds, split_shift, unite_bounds};
@@ -37,6 +39,8 @@ const MAX_FILTER_KEY_COUNT: f64 = 4096.0;
 /// Every task of a second scan would take longer than receiving and indexing this much of the left input.
 const MAX_BROADCAST_LEFT_BYTES: f64 = 32e6;
 const MIN_RIGHT_ROWS_PER_BROADCAST_ROW: f64 = 20.0;
+/// A further key slows the join, so scans with different filters are united only if that reads this fraction of their rows.
+const MAX_UNITED_ROW_FRACTION: f64 = 0.75;
 
 pub(crate) fn rewrite_asof_joins(plan: Plan) -> Result<Plan> {
     let rewrite_all = |plan: Plan, rewrite: fn(&AsofJoinExec) -> Result<Option<Plan>>| -> Result<Plan> {
@@ -57,12 +61,13 @@ pub(crate) fn get_right_scan(join: &AsofJoinExec) -> Option<&TableScanExec> {
     join.get_right().downcast_ref::<TableScanExec>().filter(|scan| scan.get_limit().is_none())
 }
 
-fn map_right_expressions(
+pub(crate) fn map_right_expressions(
     specification: &AsofSpecification,
     map: impl Fn(&Expression) -> Result<Expression>,
 ) -> Result<AsofSpecification> {
     Ok(AsofSpecification {
         right_keys: specification.right_keys.iter().map(&map).collect::<Result<_>>()?,
+        probed_right_keys: specification.probed_right_keys.iter().map(&map).collect::<Result<_>>()?,
         right_time: map(&specification.right_time)?,
         tie_breakers: specification
             .tie_breakers
@@ -114,21 +119,99 @@ fn can_broadcast_left_input(join: &AsofJoinExec) -> Result<bool> {
         && row_count * MIN_RIGHT_ROWS_PER_BROADCAST_ROW <= estimator.estimate_row_count(join.get_right())?)
 }
 
+/// Adds `probe` to `specification`. Its left keys are compared with `right_keys`, and include the shared ones. Returns
+/// `None` unless the join has those right keys, and the key of its cells stays shared.
+fn add_probe(specification: &AsofSpecification, probe: Probe, right_keys: &[Expression]) -> Option<AsofSpecification> {
+    let all_right_keys = specification.list_all_right_keys();
+    let key_indices: Vec<usize> = match *right_keys == *all_right_keys {
+        true => (0..right_keys.len()).collect(),
+        false => {
+            all_right_keys.iter().map(|key| right_keys.iter().position(|other| other == key)).collect::<Option<_>>()?
+        }
+    };
+    let added_keys = key_indices.iter().map(|&index| Arc::clone(&probe.left_keys[index])).collect_vec();
+    let left_keys = specification
+        .probes
+        .iter()
+        .map(|probe| specification.list_all_left_keys(probe))
+        .chain([added_keys.clone()])
+        .collect_vec();
+    let (shared_indices, probed_indices): (Vec<_>, Vec<_>) =
+        (0..all_right_keys.len()).partition(|&index| left_keys.iter().map(|keys| &keys[index]).all_equal());
+    let scan_key_index = shared_indices.iter().position(|&index| Some(index) == specification.scan_key_index);
+    // A computed key could fail on a row that a filter between the joins drops.
+    let is_infallible = |&index: &usize| added_keys[index].is::<Column>() || added_keys[index].is::<Literal>();
+    let is_compatible = key_indices.iter().copied().sorted().eq(0..right_keys.len())
+        && (probed_indices.is_empty() || (scan_key_index.is_some() && probed_indices.iter().all(is_infallible)));
+    let select_keys =
+        |keys: &[Expression], indices: &[usize]| indices.iter().map(|&index| Arc::clone(&keys[index])).collect();
+    let probes = specification.probes.iter().cloned().chain([probe]).zip(&left_keys);
+    is_compatible.then(|| AsofSpecification {
+        left_keys: select_keys(&added_keys, &shared_indices),
+        right_keys: select_keys(&all_right_keys, &shared_indices),
+        probed_right_keys: select_keys(&all_right_keys, &probed_indices),
+        probes: probes.map(|(probe, keys)| Probe { left_keys: select_keys(keys, &probed_indices), ..probe }).collect(),
+        scan_key_index,
+        ..specification.clone()
+    })
+}
+
+/// Makes the right `key` select the matches that the filter `key IN (values)` selects, so that a scan may emit other rows too.
+fn replace_filter_by_key(
+    mut specification: AsofSpecification,
+    key: &Expression,
+    values: &[Expression],
+) -> Option<AsofSpecification> {
+    if let Some(index) = specification.list_all_right_keys().iter().position(|other| other == key) {
+        let is_listed = |probe: &Probe| values.contains(&specification.list_all_left_keys(probe)[index]);
+        return specification.probes.iter().all(is_listed).then_some(specification);
+    }
+    specification.left_keys.push(Arc::clone(values.iter().exactly_one().ok()?));
+    specification.right_keys.push(Arc::clone(key));
+    Some(specification)
+}
+
+/// Returns one scan that serves both `joins` instead of their `scans`, and their specifications on it.
+fn share_right_scan(
+    joins: [&AsofJoinExec; 2],
+    scans: [&TableScanExec; 2],
+) -> Result<Option<(TableScanExec, [AsofSpecification; 2])>> {
+    let rebind_joins = |scan: &TableScanExec| -> Result<_> {
+        let rebind = |expression: &Expression| reassign_expr_columns(Arc::clone(expression), &scan.schema());
+        let [lower, upper] = joins.map(|join| map_right_expressions(join.get_specification(), rebind));
+        Ok([lower?, upper?])
+    };
+    if let Some(scan) = scans[0].merge_columns(scans[1])? {
+        return rebind_joins(&scan).map(|specifications| Some((scan, specifications)));
+    }
+    let Some(UnitedScan { scan, column_name, value_lists }) = scans[0].unite_value_lists(scans[1])? else {
+        return Ok(None);
+    };
+    let key = create_column(&scan.schema(), scan.schema().index_of(&column_name)?);
+    let separate_row_count = (scans[0].get_row_count() + scans[1].get_row_count()) as f64;
+    if !is_filter_key_type(&key.data_type(&scan.schema())?)
+        || scan.get_row_count() as f64 > MAX_UNITED_ROW_FRACTION * separate_row_count
+    {
+        return Ok(None);
+    }
+    let [lower, upper] = rebind_joins(&scan)?;
+    let specifications =
+        replace_filter_by_key(lower, &key, &value_lists[0]).zip(replace_filter_by_key(upper, &key, &value_lists[1]));
+    Ok(specifications.map(|specifications| (scan, specifications.into())))
+}
+
 fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
     let pipeline = RowPipeline::decompose(upper.get_left())?;
     let Some(lower) = pipeline.source.downcast_ref::<AsofJoinExec>() else { return Ok(None) };
     let (Some(lower_scan), Some(upper_scan)) = (get_right_scan(lower), get_right_scan(upper)) else { return Ok(None) };
-    let Some(scan) = lower_scan.merge_columns(upper_scan)? else { return Ok(None) };
-    let rebind = |join: &AsofJoinExec| {
-        map_right_expressions(join.get_specification(), |expression| {
-            reassign_expr_columns(Arc::clone(expression), &scan.schema())
-        })
+    let Some((scan, [mut fused, added])) = share_right_scan([lower, upper], [lower_scan, upper_scan])? else {
+        return Ok(None);
     };
-    let (mut fused, added) = (rebind(lower)?, rebind(upper)?);
 
     let lower_expression =
         |expression: &Expression| lower_to_left_input(&pipeline.lower_expression(expression)?, lower);
-    let added_keys: Option<Vec<Expression>> = added.left_keys.iter().map(lower_expression).collect::<Result<_>>()?;
+    let left_keys: Option<Vec<Expression>> = added.left_keys.iter().map(lower_expression).collect::<Result<_>>()?;
+    let Some(left_keys) = left_keys else { return Ok(None) };
     let Some(left_time) = lower_expression(&added.probes[0].left_time)? else { return Ok(None) };
     let left_schema = lower.get_left().schema();
     let left_columns = list_columns(&left_schema);
@@ -142,6 +225,7 @@ fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
         tie_breakers,
         direction,
         left_keys: _,
+        probed_right_keys: _,
         probes: _,
         right_outputs: _,
         output_columns: _,
@@ -151,16 +235,14 @@ fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
         is_left_larger: _,
         deferral: _,
     } = &added;
-    let is_compatible = added_keys == Some(substitute_all(&fused.left_keys, &left_columns)?)
-        && (right_keys, right_time, tie_breakers, direction)
-            == (&fused.right_keys, &fused.right_time, &fused.tie_breakers, &fused.direction)
+    let is_compatible = (right_time, tie_breakers, direction)
+        == (&fused.right_time, &fused.tie_breakers, &fused.direction)
         && (has_shifted_times || (tests_only_matches && can_broadcast_left_input(lower)?));
-    if !is_compatible {
-        return Ok(None);
-    }
+    // Equal columns must also have equal names.
+    fused.left_keys = substitute_all(&fused.left_keys, &left_columns)?;
+    let (probe_index, probe) = (fused.probes.len(), Probe { left_keys, left_time, ..added.probes[0] });
+    let Some(mut fused) = add_probe(&fused, probe, right_keys).filter(|_| is_compatible) else { return Ok(None) };
 
-    let probe_index = fused.probes.len();
-    fused.probes.push(Probe { left_time, ..added.probes[0] });
     let mut fields = fused.output_schema.fields().to_vec();
     let mut columns = Vec::new();
     for (column, field) in added.output_columns.iter().zip(added.output_schema.fields()) {

@@ -1,6 +1,9 @@
 //! A small input prunes the scans of the other, and committed sizes choose a join's strategy.
 
+use std::sync::Arc;
+
 use anyhow::Result;
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
 
 use crate::test_database::{TestDatabase, create_options};
 use crate::ticks::{Layout, create_tick_database};
@@ -65,6 +68,39 @@ async fn the_keys_of_a_few_rows_prune_through_operators_that_keep_keys_apart() -
         let rare_symbols = "SELECT symbol FROM trades GROUP BY 1 ORDER BY count(*), symbol LIMIT 3";
         let sql = format!("SELECT count(*), sum(x) FROM ({input}) WHERE symbol IN ({rare_symbols})");
         check_pruning(&database, &sql, is_pruned).await?;
+    }
+    Ok(())
+}
+
+async fn list_stage_labels(database: &TestDatabase, sql: &str) -> Result<Vec<String>> {
+    let plan = database.plan_stages(sql, create_options(Some(7), None)).await?;
+    Ok(plan.get_graph().stages.iter().map(|stage| stage.label.clone()).collect())
+}
+
+#[tokio::test]
+async fn the_one_task_of_a_small_input_also_prunes() -> Result<()> {
+    let database = create_tick_database(Layout::Sorted, QUOTE_COUNT, 0.0).await?;
+    let sql = format!("{EVENTS} SELECT e.id, q.id FROM e JOIN quotes q ON q.symbol = e.symbol AND {BAND}");
+    assert_eq!(list_stage_labels(&database, &sql).await?[..2], ["scan, sort, prune", "scan, join"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_scan_does_not_wait_for_large_values_that_every_row_group_has() -> Result<()> {
+    let mut database = create_tick_database(Layout::Sorted, QUOTE_COUNT, 0.0).await?;
+    for (row_period, is_pruned) in [(10, false), (3000, true)] {
+        let compute_size = |index: i64| if index % row_period == 0 { 1_000_000 + index * 7919 % 9973 } else { 1 };
+        let columns: [(&str, ArrayRef); 2] = [
+            ("second", Arc::new(Int64Array::from_iter_values(0..6000))),
+            ("size", Arc::new(Int64Array::from_iter_values((0..6000).map(compute_size)))),
+        ];
+        let name = format!("orders_{row_period}");
+        database.add_table(&name, &[RecordBatch::try_from_iter(columns)?], 200).await?;
+        let sql = format!(
+            "SELECT count(*) FROM {name} e JOIN quotes q ON q.id BETWEEN e.second * 10 AND e.second * 10 + 5 WHERE size > 900000"
+        );
+        let labels = list_stage_labels(&database, &sql).await?;
+        assert_eq!(labels.iter().any(|label| label.contains("prune")), is_pruned, "{sql}: {labels:?}");
     }
     Ok(())
 }

@@ -32,21 +32,42 @@ async fn check_on_all_layouts(queries: &[&str]) -> Result<()> {
 }
 
 fn generate_chain(random: &mut StdRng) -> String {
-    let (join_count, time) =
-        (random.random_range(2..=3), *["t.ts", "t.ts", "t.ts + INTERVAL 7 SECOND"].choose(random).unwrap());
-    let mut rows = format!("(FROM trades WHERE {}) t", ["true", "true", "id % 3 > 0"].choose(random).unwrap());
-    for index in 0..join_count {
-        let [kind, table, filter, operator] = [
-            &["", "LEFT", "LEFT"][..],
-            &["quotes", "quotes", "quotes", "trades"],
-            &["true", "true", "venue = 1", "id % 40 = 0", "symbol <> 'S020'"],
-            &[">", ">=", "<", "<="],
+    let join_count = random.random_range(2..=3);
+    let mut rows = format!(
+        "({}) t",
+        [
+            "FROM trades",
+            "FROM trades WHERE id % 3 > 0",
+            "FROM trades WHERE day = 1",
+            "FROM trades ORDER BY id % 97, id LIMIT 4",
+            "FROM trades WHERE sqrt(id) < second / 100",
+            "FROM trades QUALIFY id - lag(id) OVER (PARTITION BY symbol ORDER BY ts, id) < second",
+            "FROM trades JOIN (VALUES ('S020'), ('S001'), ('S030')) s(symbol) USING (symbol)",
         ]
-        .map(|choices| *choices.choose(random).unwrap());
-        let venue_key = if random.random_bool(0.3) { format!(" AND t.venue = q{index}.venue") } else { String::new() };
+        .choose(random)
+        .unwrap()
+    );
+    // Joins that differ only in the venue share one scan.
+    let (differs_by_venue, mut choices) = (random.random_bool(0.4), Vec::new());
+    for index in 0..join_count {
+        if choices.is_empty() || !differs_by_venue || random.random_bool(0.2) {
+            choices = [
+                &["quotes", "quotes", "quotes", "trades"][..],
+                &["true", "true", "venue = 1", "id % 40 = 0", "symbol <> 'S020'"],
+                &[">", ">=", "<", "<="],
+                &["t.ts", "t.ts", "t.ts", "t.ts + INTERVAL 7 SECOND", "t.ts - INTERVAL 900 SECOND"],
+            ]
+            .map(|choices| *choices.choose(random).unwrap())
+            .to_vec();
+        }
+        let [table, filter, operator, time] = choices[..] else { unreachable!("there are four choices") };
+        let venue = ["t.venue", "t.day", "0", "1", "2"].choose(random).unwrap();
+        let has_venue = differs_by_venue || random.random_bool(0.3);
+        let venue_key = if has_venue { format!(" AND q{index}.venue = {venue}") } else { String::new() };
         rows += &format!(
-            " ASOF {kind} JOIN (SELECT *, [id, venue] AS pair FROM {table} WHERE {filter}) q{index} \
-             ON t.symbol = q{index}.symbol{venue_key} AND {time} {operator} q{index}.ts"
+            " ASOF {} JOIN (SELECT *, [id, venue] AS pair FROM {table} WHERE {filter}) q{index} \
+             ON t.symbol = q{index}.symbol{venue_key} AND {time} {operator} q{index}.ts",
+            ["", "LEFT", "LEFT"].choose(random).unwrap()
         );
     }
     rows += ["", "", " WHERE q0.id IS NULL OR q0.id % 2 = 0"].choose(random).unwrap();
@@ -67,7 +88,7 @@ fn generate_chain(random: &mut StdRng) -> String {
 #[tokio::test]
 async fn random_chains_of_asof_joins_equal_their_undivided_plans() -> Result<()> {
     let seed_count = std::env::var("COLDQ_TEST_SEED_COUNT").map_or(Ok(8), |count| count.parse())?;
-    let mut chain_count = 0;
+    let mut shared_count = 0;
     for seed in 0..seed_count {
         let (mut database, mut random) = (TestDatabase::new(), StdRng::seed_from_u64(seed));
         let quotes = TickTable {
@@ -85,10 +106,11 @@ async fn random_chains_of_asof_joins_equal_their_undivided_plans() -> Result<()>
             let sql = generate_chain(&mut random);
             database.check_query(&sql).await.with_context(|| format!("seed={seed}"))?;
             let stages = list_stages(&database, &sql, SEVEN_WORKERS).await?;
-            chain_count += usize::from(stages.iter().any(|stage| stage.matches("mode=cell").count() > 1));
+            let is_shared = |stage: &String| stage.matches("mode=cell").count() > 1 || stage.contains("= venue AND ts");
+            shared_count += usize::from(stages.iter().any(is_shared));
         }
     }
-    ensure!(chain_count as u64 >= seed_count, "chain_count={chain_count}, seed_count={seed_count}");
+    ensure!(shared_count as u64 >= seed_count, "shared_count={shared_count}, seed_count={seed_count}");
     Ok(())
 }
 
@@ -98,6 +120,80 @@ async fn a_chain_of_asof_joins_and_its_aggregate_take_two_stages() -> Result<()>
                ASOF JOIN quotes b ON t.symbol = b.symbol AND t.ts < b.ts GROUP BY ALL";
     let stages = list_stages(&create_tick_database(Layout::Sorted, 20_000, 0.0).await?, sql, SEVEN_WORKERS).await?;
     assert_eq!(stages.len(), 2, "{stages:#?}");
+    Ok(())
+}
+
+/// Returns the most stages in sequence that read `quotes`, and the scans of it in all stages.
+async fn count_quote_scans(database: &TestDatabase, sql: &str) -> Result<[usize; 2]> {
+    let plan = database.plan_stages(sql, SEVEN_WORKERS).await?;
+    let (texts, mut depths) = (list_stages(database, sql, SEVEN_WORKERS).await?, Vec::new());
+    for (stage, text) in std::iter::zip(&plan.get_graph().stages, &texts) {
+        let input_depth = stage.inputs.iter().map(|input| depths[input.stage_index as usize]).max().unwrap_or(0);
+        depths.push(input_depth + usize::from(text.contains("table=quotes")));
+    }
+    Ok([depths[depths.len() - 1], texts.concat().matches("table=quotes").count()])
+}
+
+#[tokio::test]
+async fn asof_joins_of_any_input_at_shifted_times_scan_in_one_stage() -> Result<()> {
+    let database = create_tick_database(Layout::Sorted, 20_000, 0.0).await?;
+    for rows in ["trades", "(SELECT *, lag(id) OVER (PARTITION BY symbol ORDER BY ts, id) AS previous FROM trades)"] {
+        let sql = format!(
+            "SELECT t.*, a.id, b.id FROM {rows} t ASOF JOIN quotes a ON t.symbol = a.symbol AND t.ts > a.ts \
+             ASOF JOIN quotes b ON t.symbol = b.symbol AND t.ts + INTERVAL 5 SECOND < b.ts"
+        );
+        assert_eq!(count_quote_scans(&database, &sql).await?, [1, 2], "{sql}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn asof_joins_of_few_rows_search_at_the_same_time() -> Result<()> {
+    let database = create_tick_database(Layout::Sorted, 20_000, 0.0).await?;
+    let one_join = "SELECT columns('id') FROM (FROM trades ORDER BY id % 97, id LIMIT 4) t \
+                    ASOF JOIN quotes a ON t.symbol = a.symbol AND t.ts > a.ts";
+    let [depth, scan_count] = count_quote_scans(&database, one_join).await?;
+    let two_joins = format!("{one_join} ASOF JOIN quotes b ON t.symbol = b.symbol AND t.ts < b.ts");
+    assert_eq!(count_quote_scans(&database, &two_joins).await?, [depth, 2 * scan_count]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backward_and_a_forward_join_read_their_table_once_unless_memory_is_scarce() -> Result<()> {
+    let sql = "SELECT t.symbol, count(*), sum(a.id), sum(b.id), sum(c.day) FROM trades t \
+               ASOF JOIN quotes a ON t.symbol = a.symbol AND t.ts > a.ts \
+               ASOF LEFT JOIN quotes b ON t.symbol = b.symbol AND t.ts <= b.ts \
+               ASOF LEFT JOIN quotes c ON t.symbol = c.symbol AND t.venue = c.venue AND t.ts >= c.ts GROUP BY ALL ORDER BY 1";
+    let options = create_options(Some(3), None);
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let mut database = create_tick_database(layout, 300_000, 0.01).await?;
+        database.check_query(sql).await?;
+        let expected_rows = database.run_stages(sql, options, 1).await?;
+        let shared_count = database.count_rows(sql, options).await?.scanned;
+        database.memory_limit_bytes = 4 << 20;
+        assert_eq!(database.run_stages(sql, options, 1).await?, expected_rows);
+        let separate_count = database.count_rows(sql, options).await?.scanned;
+        assert!(shared_count < 600_000 && separate_count > 900_000, "{layout:?}: {shared_count}, {separate_count}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn asof_joins_that_differ_in_one_key_or_filter_value_share_one_scan() -> Result<()> {
+    let database = create_tick_database(Layout::Sorted, 6000, 0.0).await?;
+    for (conditions, scan_count) in [
+        (["= t.venue", "= t.day", "= t.venue"], 1),
+        (["= 0", "= 1", "= 2"], 1),
+        (["= 0", "= 1", "= 0"], 1),
+        (["IN (0, 1, 7, 8, 9)", "= 2", "IN (1, 2, 7, 8, 9)"], 3),
+    ] {
+        let mut joins = std::iter::zip(conditions, ["a", "b", "c"]).map(|(condition, name)| {
+            format!("ASOF LEFT JOIN quotes {name} ON t.symbol = {name}.symbol AND {name}.venue {condition} AND t.ts > {name}.ts")
+        });
+        let sql = format!("SELECT t.id, a.id, b.id, c.id FROM trades t {}", joins.join(" "));
+        check_on_all_layouts(&[&sql, &format!("{sql} WHERE t.day = 6")]).await?;
+        assert_eq!(count_quote_scans(&database, &sql).await?, [1, scan_count], "{sql}");
+    }
     Ok(())
 }
 

@@ -271,9 +271,11 @@ fn create_key_lookup(join: &Join<'_>, left: &Plan) -> Result<(Plan, AsofSpecific
     let time = extremes.into_iter().find_map(|time| create_time_literal(time, &time_type));
     let time =
         time.ok_or_else(|| internal_datafusion_err!("an ASOF join with a history has a time of type {time_type}"))?;
+    let probe_keys = specification.probes.iter().map(|probe| &probe.left_keys).unique().collect_vec();
     let groups = specification
         .left_keys
         .iter()
+        .chain(probe_keys.iter().copied().flatten())
         .cloned()
         .chain([time])
         .enumerate()
@@ -287,8 +289,15 @@ fn create_key_lookup(join: &Join<'_>, left: &Plan) -> Result<(Plan, AsofSpecific
         Arc::clone(left),
         left.schema(),
     )?);
-    let mut left_keys = list_columns(&keys.schema());
-    let probes = left_keys.pop().into_iter().map(|left_time| Probe { left_time, is_strict: false }).collect();
+    let mut columns = list_columns(&keys.schema()).into_iter();
+    let left_time = columns.next_back().expect("the time is the last group key");
+    let left_keys = columns.by_ref().take(specification.left_keys.len()).collect();
+    let create_probe = |keys: &Vec<_>| Probe {
+        left_keys: columns.by_ref().take(keys.len()).collect(),
+        left_time: Arc::clone(&left_time),
+        is_strict: false,
+    };
+    let probes = probe_keys.into_iter().map(create_probe).collect();
     Ok((
         keys,
         AsofSpecification { left_keys, probes, output_columns: Vec::new(), ..AsofSpecification::clone(specification) },

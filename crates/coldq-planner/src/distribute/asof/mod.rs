@@ -2,7 +2,7 @@
 //!
 //! | Strategy | When | What crosses an exchange |
 //! |---|---|---|
-//! | Chain | several joins look up a large table's rows at one time | as for scanned cells, once |
+//! | Chain | several joins look up one input's rows at shifts of one time | as for a reduced right input or scanned cells, once |
 //! | One task | both inputs are small | nothing |
 //! | Broadcast right | the right input is small | the right rows |
 //! | Reduce right | the left input is small | the left rows and their matches |
@@ -14,11 +14,13 @@
 mod chain;
 mod history;
 mod horizons;
+mod shared_scans;
 mod small_left;
 
 use std::sync::Arc;
 
 use self::horizons::{DeferredSizes, Periods};
+use self::small_left::JoinGroup;
 use crate::columns::get_column_index;
 use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cells::{
@@ -194,8 +196,12 @@ impl Distributor {
         if task_count > 1 && self.is_right_input_small(&join, task_count)? && node.get_history().is_none() {
             return self.broadcast_right_input(&join);
         }
+        let join_few_rows = &|distributor: &mut Self, rows: &_, max_row_count| {
+            distributor.reduce_right_input(&join, rows, max_row_count)
+        };
+        let group = JoinGroup { last_node: node, joins: std::slice::from_ref(&join), join_few_rows };
         if task_count > 1
-            && let Some(relation) = self.join_small_left_input(&join, required)?
+            && let Some(relation) = self.join_small_left_input(&group, required)?
         {
             return Ok(relation);
         }
@@ -280,7 +286,9 @@ impl Distributor {
             specification,
             left_row_count: self.estimator.estimate_row_count(node.get_left())?,
             right_row_count: self.estimator.estimate_row_count(node.get_right())?,
-            key_count: self.estimator.estimate_distinct_count(&specification.right_keys, node.get_right())?,
+            key_count: self
+                .estimator
+                .estimate_distinct_count(&specification.list_all_right_keys(), node.get_right())?,
             seconds_per_left_row: specification.probes.len() as f64 * SECONDS_PER_PROBE + required.seconds_per_row,
             preferred_keys: required.preferred_keys,
         })

@@ -16,6 +16,7 @@ use datafusion::error::Result;
 use super::{Join, SECONDS_PER_PROBE, SECONDS_PER_RIGHT_ROW, Unresolved};
 use crate::columns::create_column;
 use crate::cost::estimate_row_bytes;
+use crate::distribute::cells::replace_descendant;
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::join_filter::{FilteredInput, MAX_SELECTIVITY, MatchCondition, TimeLayout};
 use crate::distribute::relation::Relation;
@@ -25,7 +26,7 @@ use crate::physical::asof::are_shifts_of_one_time;
 use crate::row_pipeline::ScanSource;
 
 /// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
-pub(super) const MIN_REDUCTION_RATIO: f64 = 200.0;
+const MIN_REDUCTION_RATIO: f64 = 200.0;
 const MAX_BROADCAST_LEFT_BYTES: f64 = 10e6;
 /// The first window is this many times the mean gap between a key's right rows. Most keys are far rarer than the mean.
 const FIRST_WINDOW_GAP_COUNT: f64 = 64.0;
@@ -102,9 +103,33 @@ impl Join<'_> {
         };
         Ok((Arc::new(AsofJoinExec::new(left, right, Arc::new(specification), JoinMode::Complete)), periods))
     }
+}
 
-    fn replace_inputs(&self, left: &Plan, right: &Plan) -> AsofJoinExec {
-        self.create_plan(left, right, JoinMode::Complete).with_history(self.node.get_history().cloned())
+/// Is given the committed left rows, and the most that there can be.
+type SmallInputJoiner<'a> = dyn Fn(&mut Distributor, &SharedRows, f64) -> Result<Relation> + 'a;
+
+/// A join, or a chain of joins whose right inputs can be searched at the same time.
+pub(super) struct JoinGroup<'a> {
+    pub last_node: &'a AsofJoinExec,
+    /// Each has the left input of the first.
+    pub joins: &'a [Join<'a>],
+    /// Returns the rows of `last_node`.
+    pub join_few_rows: &'a SmallInputJoiner<'a>,
+}
+
+impl JoinGroup<'_> {
+    /// Returns `last_node` with some inputs of `joins` replaced.
+    fn replace_inputs(&self, replacements: Vec<(&Plan, Plan)>) -> Result<AsofJoinExec> {
+        let node = self.last_node;
+        let (mut left, mut right) = (Arc::clone(node.get_left()), Arc::clone(node.get_right()));
+        for (input, replacement) in replacements {
+            match Arc::ptr_eq(input, &right) {
+                true => right = replacement,
+                false => left = replace_descendant(&left, input, replacement)?,
+            }
+        }
+        let join = AsofJoinExec::new(left, right, Arc::clone(node.get_specification()), JoinMode::Complete);
+        Ok(join.with_history(node.get_history().cloned()))
     }
 }
 
@@ -128,59 +153,84 @@ impl Distributor {
     /// Returns `None` unless the left input may be small or have few keys, or the probes have unrelated times.
     pub(super) fn join_small_left_input(
         &mut self,
-        join: &Join<'_>,
+        group: &JoinGroup<'_>,
         required: RequiredProperties,
     ) -> Result<Option<Relation>> {
-        let (left, right) = (join.node.get_left(), join.node.get_right());
+        let (joins, left) = (group.joins, group.joins[0].node.get_left());
         let row_bytes = estimate_row_bytes(&left.schema());
-        let max_row_count = (join.right_row_count / MIN_REDUCTION_RATIO).min(MAX_BROADCAST_LEFT_BYTES / row_bytes);
+        let right_row_count = joins.iter().map(|join| join.right_row_count).fold(0.0, f64::max);
+        let mut max_row_count = (right_row_count / MIN_REDUCTION_RATIO).min(MAX_BROADCAST_LEFT_BYTES / row_bytes);
         let [low_row_count, high_row_count] = self.estimator.estimate_row_range(left)?;
-        let times = join.specification.probes.iter().map(|probe| &probe.left_time);
+        let times = joins.iter().flat_map(|join| &join.specification.probes).map(|probe| &probe.left_time);
         if high_row_count <= max_row_count || !are_shifts_of_one_time(times, &left.schema())? {
             let left_rows = self.commit_plan(left)?;
-            return self.reduce_right_input(join, &left_rows, max_row_count.max(high_row_count)).map(Some);
+            return (group.join_few_rows)(self, &left_rows, max_row_count.max(high_row_count)).map(Some);
         }
-        let condition = join.create_match_condition()?;
         let is_planned = SharedRows::find_in(left).is_some() || !self.can_plan_alternatives();
-        let Some(filtered) = self.mark_scans(right, left, &condition, f64::INFINITY)?.filter(|_| !is_planned) else {
-            let equality = join.create_equality_condition()?;
+        let mut filters = Vec::new();
+        for join in joins.iter().filter(|_| !is_planned) {
+            let (right, condition) = (join.node.get_right(), join.create_match_condition()?);
+            let Some(filtered) = self.mark_scans(right, left, &condition, f64::INFINITY)? else { continue };
+            let window_count =
+                self.list_join_windows(join, &filtered)?.first().map_or(0, |window| window.max_window_count);
+            max_row_count = max_row_count.min((window_count / join.specification.probes.len()) as f64);
+            filters.push((right, self.bound_by_period(join, (condition, filtered), f64::INFINITY)?));
+        }
+        if filters.is_empty() {
+            return self.filter_right_inputs_by_key_source(group, required);
+        }
+        let join_filtered_inputs = |distributor: &mut Self, mut shared_left: Plan| {
+            let mut replacements = Vec::new();
+            for (right, (condition, filtered)) in &filters {
+                shared_left = distributor.share_filter_source(&shared_left, filtered, condition.clone())?;
+                replacements.push((*right, Arc::clone(&filtered.plan)));
+            }
+            replacements.push((left, shared_left));
+            distributor.distribute_asof_join(&group.replace_inputs(replacements)?, required)
+        };
+        if low_row_count > max_row_count {
+            return join_filtered_inputs(self, Arc::clone(left)).map(Some);
+        }
+        let left_rows = self.commit_plan(left)?;
+        let relation = self.plan_alternatives(&left_rows, max_row_count * row_bytes, |distributor, is_small| {
+            if is_small {
+                return (group.join_few_rows)(distributor, &left_rows, max_row_count);
+            }
+            // Cells read a table again sooner than they receive its rows.
+            if ScanSource::detect(left)?.is_some() {
+                return distributor.distribute_asof_join(group.last_node, required);
+            }
+            join_filtered_inputs(distributor, left_rows.clone().into_plan(vec![Arc::clone(left)])?)
+        });
+        relation.map(Some)
+    }
+
+    /// Returns `None` unless a small table below the left input prunes a right input.
+    fn filter_right_inputs_by_key_source(
+        &mut self,
+        group: &JoinGroup<'_>,
+        required: RequiredProperties,
+    ) -> Result<Option<Relation>> {
+        let mut replacements = Vec::new();
+        for join in group.joins {
+            let (right, equality) = (join.node.get_right(), join.create_equality_condition()?);
             let keys = MatchCondition {
                 time: None,
                 source: KeyTimes { ranges: vec![[None, None]], ..equality.source.clone() },
                 ..equality.clone()
             };
-            let Some(right) = self.filter_by_key_source(right, left, &[equality, keys])? else { return Ok(None) };
-            return self.distribute_asof_join(&join.replace_inputs(left, &right), required).map(Some);
-        };
-        let window_count = self.list_join_windows(join, &filtered)?.first().map_or(0, |window| window.max_window_count);
-        let (condition, filtered) = self.bound_by_period(join, (condition, filtered), f64::INFINITY)?;
-        let max_row_count = max_row_count.min((window_count / join.specification.probes.len()) as f64);
-        if low_row_count > max_row_count {
-            let left = self.share_filter_source(left, &filtered, condition)?;
-            return self.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), required).map(Some);
+            let filtered = self.filter_by_key_source(right, join.node.get_left(), &[equality, keys])?;
+            replacements.extend(filtered.map(|filtered| (right, filtered)));
         }
-        let left_rows = self.commit_plan(left)?;
-        let relation = self.plan_alternatives(&left_rows, max_row_count * row_bytes, |distributor, is_small| {
-            if is_small {
-                return distributor.reduce_right_input(join, &left_rows, max_row_count);
-            }
-            // Cells read a table again sooner than they receive its rows.
-            if ScanSource::detect(left)?.is_some() {
-                return distributor.distribute_asof_join(join.node, required);
-            }
-            let left = distributor.share_filter_source(
-                &left_rows.clone().into_plan(vec![Arc::clone(left)])?,
-                &filtered,
-                condition.clone(),
-            )?;
-            distributor.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), required)
-        });
-        relation.map(Some)
+        if replacements.is_empty() {
+            return Ok(None);
+        }
+        self.distribute_asof_join(&group.replace_inputs(replacements)?, required).map(Some)
     }
 
     fn list_join_windows(&mut self, join: &Join<'_>, filtered: &FilteredInput) -> Result<Vec<SearchWindow>> {
         let Some(layout) = filtered.time_layout else { return Ok(Vec::new()) };
-        let (mut keys, period_index) = (join.specification.right_keys.clone(), join.find_period_key());
+        let (mut keys, period_index) = (join.specification.list_all_right_keys(), join.find_period_key());
         period_index.map(|index| keys.remove(index));
         let key_count = self.estimator.estimate_distinct_count(&keys, join.node.get_right())?;
         // In sorted files, the whole period of a key without a row in the first window has few pages.
@@ -202,7 +252,23 @@ impl Distributor {
             .map_or(unbounded, |filtered| (condition, filtered)))
     }
 
-    fn reduce_right_input(&mut self, join: &Join<'_>, left: &SharedRows, max_row_count: f64) -> Result<Relation> {
+    pub(super) fn reduce_right_input(
+        &mut self,
+        join: &Join<'_>,
+        left: &SharedRows,
+        max_row_count: f64,
+    ) -> Result<Relation> {
+        let (rows, task_count) = self.search_right_input(join, left, max_row_count)?;
+        self.resolve_rows(join, rows, task_count)
+    }
+
+    /// Returns the rows of `left`, right rows that include their matches, and the number of tasks that should join them.
+    pub(super) fn search_right_input(
+        &mut self,
+        join: &Join<'_>,
+        left: &SharedRows,
+        max_row_count: f64,
+    ) -> Result<(Unresolved, u32)> {
         let join = &Join { left_row_count: join.left_row_count.min(max_row_count), ..*join };
         let (right, condition) = (join.node.get_right(), join.create_match_condition()?);
         let (mut matches, mut domains) = (Relation { fragments: Vec::new() }, Vec::<Plan>::new());
@@ -238,7 +304,7 @@ impl Distributor {
             (join.left_row_count, join.left_row_count * estimate_row_bytes(&left.plan.schema()));
         let rows = Unresolved { left: left.into(), right: matches };
         let task_count = if domains.len() > 1 { 1 } else { self.choose_resolver_count(join, &rows) };
-        self.resolve_rows(join, rows, task_count)
+        Ok((rows, task_count))
     }
 
     /// Returns the rows of `right` that match a row of `left` within their task.

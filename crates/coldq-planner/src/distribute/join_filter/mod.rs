@@ -1,6 +1,6 @@
 //! Lets the keys and times of a join's small input prune the scans of its other input.
 //!
-//! Those scans wait for the small input and one more stage, so a filter is planned only if it may save much more. A
+//! Those scans wait for the small input, and for one more stage unless that has one task, so a filter is planned only if it may save much more. A
 //! marked scan is distributed like any other, and is connected to its splits once all stages exist.
 
 mod conditions;
@@ -11,7 +11,7 @@ mod restriction;
 
 use std::sync::Arc;
 
-use coldq_fragment::{Operator, Plan, Routing};
+use coldq_fragment::{Expression, Operator, Plan, Routing};
 use coldq_protocol::Distribution;
 use coldq_scan::{Assumption, JoinFilter, KeyTimes, SearchWindow, SummarizeDomain};
 use datafusion::error::Result;
@@ -34,6 +34,8 @@ use crate::distribute::scan::{estimate_scan_seconds, summarize_scans};
 use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::{Distributor, RequiredProperties};
 use crate::join_columns::{LEFT, RIGHT};
+use crate::statistics::CardinalityEstimator;
+use crate::value_sources::list_copied_values;
 
 /// A scan is filtered only if its work is at least this many stage latencies.
 const MIN_SCAN_STAGE_COUNT: f64 = 40.0;
@@ -49,6 +51,8 @@ const MAX_SOURCE_WORK_FRACTION: f64 = 0.3;
 pub(crate) const MAX_SELECTIVITY: f64 = 0.25;
 /// The same if the small input has one row, which may select one of two days.
 const MAX_SCALAR_SELECTIVITY: f64 = 0.75;
+/// A table with this many rows for each key has ticks. The keys of some of its rows are mostly the frequent ones.
+const MIN_ROWS_PER_FREQUENT_KEY: f64 = 100.0;
 /// One task summarizes this many rows in 0.1 s. An input with certainly more is not worth committing for a filter.
 const MAX_SOURCE_ROW_COUNT: f64 = 1e6;
 
@@ -59,6 +63,7 @@ pub(crate) struct FilteredInput {
     /// A low estimate.
     saved_seconds: f64,
     max_key_count: usize,
+    has_earlier_filters: bool,
     /// Set if a scan is filtered by time.
     pub time_layout: Option<TimeLayout>,
 }
@@ -68,6 +73,19 @@ fn list_filterable_sides(join: &Join<'_>) -> Vec<usize> {
     let is_filtered = join.node.children().into_iter().any(|child| SharedRows::find_in(child).is_some());
     let can_filter = |&side: &usize| join.columns.drops_unmatched_rows(side) && !join.matches_nulls() && !is_filtered;
     [LEFT, RIGHT].into_iter().filter(can_filter).collect()
+}
+
+/// Returns the fewest values that `key` has in `plan`, or in an input from which all its rows have that key.
+#[recursive::recursive]
+fn estimate_key_count(estimator: &mut CardinalityEstimator, key: Option<&Expression>, plan: &Plan) -> Result<f64> {
+    let mut key_count = estimator.estimate_distinct_count(key.cloned().as_slice(), plan)?;
+    let Some(column_index) = key.and_then(get_column_index) else { return Ok(key_count) };
+    for (child_index, child) in plan.children().into_iter().enumerate() {
+        if let Some(Some(key)) = list_copied_values(plan, child_index).get(column_index) {
+            key_count = key_count.min(estimate_key_count(estimator, Some(key), child)?);
+        }
+    }
+    Ok(key_count)
 }
 
 impl Distributor {
@@ -134,7 +152,7 @@ impl Distributor {
     ) -> Result<Option<FilteredInput>> {
         let [low_counts, expected_counts] = [Assumption::Low, Assumption::Expected].map(|assumption| {
             self.estimator.estimate_under(assumption, |estimator| {
-                let key_count = estimator.estimate_distinct_count(condition.source.key.as_slice(), source)?;
+                let key_count = estimate_key_count(estimator, condition.source.key.as_ref(), source)?;
                 Ok([estimator.estimate_row_count(source)?, key_count].map(|count| count.min(max_row_count)))
             })
         });
@@ -142,10 +160,13 @@ impl Distributor {
         if counts[0][0] > MAX_SOURCE_ROW_COUNT {
             return Ok(None);
         }
-        let is_scalar = self.estimator.estimate_row_range(source)?[1] <= 1.0;
+        let high_row_count = self.estimator.estimate_row_range(source)?[1];
+        let (is_scalar, origin_row_count) =
+            (high_row_count <= 1.0, self.estimator.estimate_unfiltered_row_count(source)?);
         let source_seconds = summarize_scans(source)?.largest_scan_seconds;
         self.join_filter_count += 1;
         let (filter_id, mut saved_seconds, mut max_key_count, mut time_layout) = (self.join_filter_count, 0.0, 0, None);
+        let mut has_earlier_filters = false;
         let values = KeyAndTime { key: condition.key.clone(), time: condition.time.clone(), is_below_operator: false };
         let plan = rewrite_source_scans(input, values, &mut |scan, KeyAndTime { key, time, is_below_operator }| {
             let (schema, seconds) = (scan.schema(), estimate_scan_seconds(scan));
@@ -169,10 +190,14 @@ impl Distributor {
             let scan_key_count = scan_key_count.max(key_index.map_or(0.0, |index| count_distinct_bounds(scan, index)));
             let sorted_key = key_index.filter(|_| is_sorted_by_key).map(|index| (index, scan_key_count));
             let layout = time.as_ref().map(|time| describe_times(scan, time, sorted_key)).transpose()?.flatten();
+            let has_frequent_keys = origin_row_count > MIN_ROWS_PER_FREQUENT_KEY * scan_key_count
+                && high_row_count > MAX_SELECTIVITY * scan_key_count;
             let [selectivity, expected_selectivity] = counts.map(|[row_count, key_count]| {
                 // The join itself tests the keys of unsorted rows as cheaply.
-                let key_selectivity =
-                    if is_sorted_by_key || is_below_operator { key_count / scan_key_count } else { 1.0 };
+                let tests_keys = is_sorted_by_key || is_below_operator;
+                // By Zipf's law, the `sqrt(n)` most frequent of `n` keys have half of the rows.
+                let has_most_rows = has_frequent_keys && key_count * key_count > scan_key_count;
+                let key_selectivity = if tests_keys && !has_most_rows { key_count / scan_key_count } else { 1.0 };
                 let range_count = row_count * condition.source.ranges.len() as f64;
                 key_selectivity.min(layout.map_or(1.0, |layout| range_count * layout.point_selectivity))
             });
@@ -184,10 +209,18 @@ impl Distributor {
             saved_seconds += seconds * (1.0 - selectivity);
             max_key_count = max_key_count.max(if layout.is_some() { usize::MAX } else { scan_key_count as usize / 2 });
             time_layout = time_layout.or(layout);
+            has_earlier_filters |= !scan.list_join_filters().is_empty();
             let filter = JoinFilter::new(filter_id, key, time.filter(|_| layout.is_some()), selectivity);
             scan.with_join_filter(filter).map(Some)
         })?;
-        Ok(plan.map(|plan| FilteredInput { plan, filter_id, saved_seconds, max_key_count, time_layout }))
+        Ok(plan.map(|plan| FilteredInput {
+            plan,
+            filter_id,
+            saved_seconds,
+            max_key_count,
+            has_earlier_filters,
+            time_layout,
+        }))
     }
 
     /// Adds the stage that computes the domain of `filtered` from `rows`, and returns a plan that reads it.
@@ -211,7 +244,13 @@ impl Distributor {
             rows = rows.map_fragments(|fragment| summarize_rows(&operator, fragment))?;
             operator = operator.create_merger();
         }
-        let fragment = summarize_rows(&operator, self.gather(rows, KEEP_ROWS)?)?;
+        let is_single_task = rows.is_single_task();
+        let mut rows = self.gather(rows, KEEP_ROWS)?;
+        // The stage of a domain also reads the earlier domains of its scans, which may depend on the producer of `rows`.
+        if is_single_task && !filtered.has_earlier_filters {
+            rows = self.stages.read_in_producer(rows)?;
+        }
+        let fragment = summarize_rows(&operator, rows)?;
         let output = self.stages.add_output(fragment, Routing::SINGLE_PARTITION);
         let domain = output.read_rows(Distribution::Broadcast)?.plan;
         self.domains.insert(filtered.filter_id, output);
