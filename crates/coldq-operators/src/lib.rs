@@ -13,6 +13,7 @@ mod expressions;
 mod filter;
 pub mod hash_aggregate;
 mod hash_join;
+pub mod join_bloom_filter;
 mod key_interner;
 mod key_table;
 mod nested_loop;
@@ -58,11 +59,17 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<band::RouteBands>::INSTANCE,
     OperatorCodec::<capture::CaptureColumns>::INSTANCE,
     OperatorCodec::<capture::ReadCapturedColumns>::INSTANCE,
+    OperatorCodec::<cells::CopyToTasks>::INSTANCE,
     OperatorCodec::<cells::DivideCells>::INSTANCE,
     OperatorCodec::<cells::RouteToCells>::INSTANCE,
     OperatorCodec::<cells::SelectCell>::INSTANCE,
+    OperatorCodec::<hash_aggregate::CountDisjointSets>::INSTANCE,
     OperatorCodec::<hash_aggregate::CountSets>::INSTANCE,
     OperatorCodec::<hash_aggregate::SplitSets>::INSTANCE,
+    OperatorCodec::<join_bloom_filter::ApplyBloomFilter>::INSTANCE,
+    OperatorCodec::<join_bloom_filter::BuildBloomFilter>::INSTANCE,
+    OperatorCodec::<join_bloom_filter::CaptureKeyHashes>::INSTANCE,
+    OperatorCodec::<join_bloom_filter::ReadKeyHashes>::INSTANCE,
     OperatorCodec::<recursive_union::RecursionInput>::INSTANCE,
     OperatorCodec::<recursive_union::RecursiveUnion>::INSTANCE,
     OperatorCodec::<window::AppendTaskIndex>::INSTANCE,

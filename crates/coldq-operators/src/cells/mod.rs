@@ -4,6 +4,7 @@
 //! cell's rows are all in other cells, and all precede the cell's interval. Joins and windows rely on that.
 
 mod buckets;
+mod copies;
 mod pieces;
 mod predicate;
 mod router;
@@ -11,6 +12,7 @@ mod selection;
 mod tree;
 
 pub use buckets::DivideCells;
+pub use copies::CopyToTasks;
 pub(crate) use pieces::{PieceSelection, SelectPieceCodec};
 pub use pieces::{SUBCELL_COUNT, SelectPiece, Subcells};
 pub use predicate::{CellColumns, create_time_literal};

@@ -10,7 +10,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record};
+use coldq_fragment::{
+    BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record, relabel_batch,
+};
 use coldq_functions::kernels::list::{build_lists, iterate_ranges, trim_lists};
 use coldq_functions::kernels::relabel_array;
 use coldq_functions::{map_values, sort_by_group};
@@ -27,6 +29,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::groups::{Aggregation, Output, OutputKind};
+use super::input::specialize_input;
 use super::{Aggregator, describe_states, finish_groups};
 use crate::batch_buffer::BatchBuffer;
 use crate::specialize::get_specialized_node;
@@ -244,11 +247,9 @@ impl Operator for CountSets {
     }
 
     fn execute(&self, children: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
-        let aggregate = get_specialized_node(&children[0]).and_then(|node| node.downcast_ref::<AggregateExec>());
-        let aggregate = aggregate
-            .ok_or_else(|| internal_datafusion_err!("the child of {} is {}", Self::NAME, children[0].name()))?;
+        let aggregate = find_aggregate(&children[0], Self::NAME)?;
         let states = aggregate.input().execute(0, Arc::clone(&context))?.boxed();
-        count_sets(Aggregation::try_new(aggregate)?, states, schema, context)
+        count_buckets(Aggregation::try_new(aggregate)?, states, schema, context)
     }
 
     fn encode(&self, _: &EncodeContext<'_>) -> Result<Vec<u8>> {
@@ -260,20 +261,64 @@ impl Operator for CountSets {
     }
 }
 
-fn count_sets(
+/// Runs its child, a partial aggregate, and replaces the sets of some distinct counts by their sizes. No other task or
+/// piece may have a row with the group and the value of one of their elements.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CountDisjointSets {
+    pub function_indices: Vec<usize>,
+}
+
+impl Operator for CountDisjointSets {
+    const NAME: &'static str = "CountDisjointSetsExec";
+
+    fn get_schema(&self, children: &[Plan]) -> Result<SchemaRef> {
+        let schema = children[0].schema();
+        let fields = schema.fields().iter().map(|field| (**field).clone().with_nullable(true));
+        Ok(Arc::new(Schema::new(fields.collect_vec())))
+    }
+
+    fn describe_parameters(&self) -> String {
+        format!("function_indices={:?}", self.function_indices)
+    }
+
+    fn execute(&self, children: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
+        let aggregate = find_aggregate(&children[0], Self::NAME)?;
+        let rows = specialize_input(aggregate)?.execute(0, Arc::clone(&context))?.boxed();
+        let states =
+            count_sets(Aggregation::try_new(aggregate)?.limit_counted_sets(&self.function_indices)?, rows, context)?;
+        Ok(states.map(move |states| relabel_batch(states?, &schema)).boxed())
+    }
+
+    fn encode(&self, _: &EncodeContext<'_>) -> Result<Vec<u8>> {
+        encode_record(self)
+    }
+
+    fn decode(bytes: &[u8], _: &[Plan], _: &DecodeContext<'_>) -> Result<Self> {
+        decode_record(bytes)
+    }
+}
+
+fn find_aggregate<'a>(child: &'a Plan, parent_name: &str) -> Result<&'a AggregateExec> {
+    let aggregate = get_specialized_node(child).unwrap_or(child).downcast_ref();
+    aggregate.ok_or_else(|| internal_datafusion_err!("the child of {parent_name} is {}", child.name()))
+}
+
+fn count_sets(aggregation: Aggregation, input: BatchStream, context: Arc<TaskContext>) -> Result<BatchStream> {
+    let states = describe_states(&aggregation, context.session_config().batch_size());
+    let output = Output { kind: OutputKind::CountedStates, ..states };
+    Ok(finish_groups(Aggregator::try_new(Arc::new(aggregation), input, &context)?, output, 0, context))
+}
+
+fn count_buckets(
     merge: Aggregation,
     states: BatchStream,
     schema: SchemaRef,
     context: Arc<TaskContext>,
 ) -> Result<BatchStream> {
-    let output =
-        Output { kind: OutputKind::CountedStates, ..describe_states(&merge, context.session_config().batch_size()) };
     let drop_bucket = move |states: Result<RecordBatch>| {
         Ok(RecordBatch::try_new(Arc::clone(&schema), states?.columns()[1..].to_vec())?)
     };
-    Ok(finish_groups(Aggregator::try_new(Arc::new(merge), states, &context)?, output, 0, context)
-        .map(drop_bucket)
-        .boxed())
+    Ok(count_sets(merge, states, context)?.map(drop_bucket).boxed())
 }
 
 /// Replaces the sets in `states`, which are all states of their groups, by counts. It spills buckets if it must.
@@ -287,7 +332,7 @@ pub(super) fn count_sets_in_buckets(
     bucket_merge.can_shrink_states = false;
     let states =
         SplitSets::create_local(merge, BUCKET_COUNT).split_states(states, Arc::clone(&bucket_merge.state_schema));
-    count_sets(bucket_merge, states, Arc::clone(&merge.state_schema), context)
+    count_buckets(bucket_merge, states, Arc::clone(&merge.state_schema), context)
 }
 
 /// Like [`count_sets_in_buckets`], but the states of the other functions, which may be large too, follow unmerged.

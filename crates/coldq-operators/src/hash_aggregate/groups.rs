@@ -35,12 +35,14 @@ struct Function {
     filter: Option<Expression>,
     /// For each argument that is a constant, its longest array so far.
     constants: Arc<Mutex<Vec<Option<ArrayRef>>>>,
+    /// True if other tasks may have values of this function's set too, so that it must not be replaced by its size.
+    is_set_shared: bool,
 }
 
 impl Function {
     fn new(definition: &Arc<AggregateFunctionExpr>, arguments: Vec<Expression>, filter: Option<Expression>) -> Self {
         let constants = Arc::new(Mutex::new(vec![None; arguments.len()]));
-        Self { definition: Arc::clone(definition), arguments, filter, constants }
+        Self { definition: Arc::clone(definition), arguments, filter, constants, is_set_shared: false }
     }
 
     fn evaluate_arguments(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
@@ -117,7 +119,7 @@ impl Aggregation {
             key_types.iter().map(|data_type| Arc::new(Field::new("key", data_type.clone(), true))).collect();
         let (mut set_columns, mut has_quantiles) = (Vec::new(), false);
         for function @ Function { definition, .. } in &functions {
-            match function.get_identifier() {
+            match function.get_identifier().filter(|_| !function.is_set_shared) {
                 Some(AggregateId::CountDistinct) => set_columns.push(fields.len()..fields.len() + 1),
                 Some(AggregateId::Mode) => set_columns.push(fields.len()..fields.len() + 3),
                 other => has_quantiles |= other == Some(AggregateId::Quantiles),
@@ -138,6 +140,15 @@ impl Aggregation {
         })
     }
 
+    /// Lets counted states replace only the sets of the functions at `function_indices`.
+    pub fn limit_counted_sets(mut self, function_indices: &[usize]) -> Result<Self> {
+        for (index, function) in self.functions.iter_mut().enumerate() {
+            function.is_set_shared = !function_indices.contains(&index);
+        }
+        let aggregation = Self::from_parts(self.keys, self.key_types, self.functions, self.is_input_raw)?;
+        Ok(Self { equality_filters: self.equality_filters, ..aggregation })
+    }
+
     pub fn list_functions(&self) -> Vec<&Arc<AggregateFunctionExpr>> {
         self.functions.iter().map(|function| &function.definition).collect()
     }
@@ -156,9 +167,9 @@ impl Aggregation {
         let mut columns = (0..).map(|index| Arc::new(Column::new("state", index)) as Expression);
         let keys = columns.by_ref().take(key_types.len()).collect();
         let mut functions = Vec::new();
-        for Function { definition, .. } in &self.functions {
+        for &Function { ref definition, is_set_shared, .. } in &self.functions {
             let arguments = columns.by_ref().take(definition.state_fields()?.len()).collect();
-            functions.push(Function::new(definition, arguments, None));
+            functions.push(Function { is_set_shared, ..Function::new(definition, arguments, None) });
         }
         Ok(Self { can_shrink_states: self.can_shrink_states, ..Self::from_parts(keys, key_types, functions, false)? })
     }
@@ -321,6 +332,7 @@ impl Groups {
             match (row_counts.as_ref().filter(|_| function.is_plain_count()), output.kind) {
                 (Some(row_counts), _) => value_columns.push(sub(row_counts, &accumulator.evaluate(EmitTo::All)?)?),
                 (None, OutputKind::Results) => value_columns.push(accumulator.evaluate(EmitTo::All)?),
+                (None, _) if function.is_set_shared => value_columns.extend(accumulator.state(EmitTo::All)?),
                 (None, OutputKind::CountedStates) if function.get_identifier() == Some(AggregateId::Mode) => {
                     value_columns.extend(keep_modes(&accumulator.state(EmitTo::All)?)?)
                 }

@@ -30,7 +30,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 pub use self::brackets::QuantileBrackets;
-pub use self::distinct_sets::{CountSets, SplitSets};
+pub use self::distinct_sets::{CountDisjointSets, CountSets, SplitSets};
 use self::groups::{Aggregation, Groups, Output, OutputKind, collects_values};
 use self::growth::GrowthMonitor;
 use self::state_buffer::{GroupStates, StateBuffer};

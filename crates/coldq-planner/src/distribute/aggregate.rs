@@ -20,6 +20,7 @@ use crate::cost::{
     AGGREGATE_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, MERGE_SECONDS_PER_ROW, estimate_row_bytes,
     estimate_transfer_seconds,
 };
+use crate::distribute::cell_distinct::DistinctScan;
 use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::add_required_sorts;
@@ -28,6 +29,7 @@ use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::list_columns;
 
 /// The estimates from which the stages of an aggregate get their widths.
+#[derive(Clone)]
 pub(crate) struct AggregateSize {
     pub group_count: f64,
     set_count: f64,
@@ -90,21 +92,27 @@ impl Distributor {
         };
         let cells = self.scan_groups_in_cells(aggregate, group_count, child_properties)?;
         let is_in_cells = cells.is_some();
-        let relation = cells.map_or_else(
+        let distinct_scans = match is_in_cells {
+            true => Vec::new(),
+            false => self.scan_distinct_cells(aggregate, child_properties.seconds_per_row)?,
+        };
+        let relation = cells.or_else(|| Some(distinct_scans.first()?.rows.clone())).map_or_else(
             || self.distribute_aggregate_input(aggregate, group_count, child_properties),
             |cells| Ok(cells.into()),
         )?;
+        let disjoint_indices = Vec::from_iter(distinct_scans.iter().flat_map(|scan| scan.disjoint_indices.clone()));
         let size = AggregateSize {
             group_count,
             set_count,
             period_count: self.count_periods(aggregate)?,
             seconds_per_row,
-            value_counts: self.count_state_values(aggregate)?,
+            value_counts: self.count_state_values(aggregate, &disjoint_indices)?,
         };
         let has_large_quantiles = !relation.is_single_task()
             && VALUE_BYTES * size.count_largest_group(AggregateId::Quantiles, &relation) > MAX_TASK_INPUT_BYTES;
         let should_bracket = self.should_bracket_quantiles(&relation, &size);
-        let is_partitioned = relation.is_partitioned_by(&source_columns.iter().copied().flatten().collect::<Vec<_>>());
+        let is_partitioned = distinct_scans.is_empty()
+            && relation.is_partitioned_by(&source_columns.iter().copied().flatten().collect::<Vec<_>>());
         if is_in_cells || (is_partitioned && !(has_large_quantiles && should_bracket)) {
             return relation.map_fragments(|fragment| {
                 let plan = create_aggregate(aggregate, AggregateMode::Single, &fragment.plan)?;
@@ -115,7 +123,10 @@ impl Distributor {
         let row_count = relation.get_row_count();
         let set_size = size.count_largest_group(AggregateId::CountDistinct, &relation)
             + size.count_largest_group(AggregateId::Mode, &relation);
-        let mut states = self.compute_partial_states(aggregate, relation, &size)?;
+        let mut states = match distinct_scans.is_empty() {
+            true => self.compute_partial_states(aggregate, relation, &size)?,
+            false => self.count_disjoint_sets(aggregate, &distinct_scans, &size)?,
+        };
         if should_bracket {
             states = self.collapse_runs(aggregate, states, row_count, &size)?;
         }
@@ -131,9 +142,36 @@ impl Distributor {
         self.estimator.estimate_distinct_count(&keys, aggregate.input())
     }
 
-    fn count_state_values(&mut self, aggregate: &AggregateExec) -> Result<Vec<(AggregateId, f64)>> {
+    /// Returns the partial states of all `scans`, in which the disjoint sets are replaced by their sizes.
+    fn count_disjoint_sets(
+        &self,
+        aggregate: &AggregateExec,
+        scans: &[DistinctScan],
+        size: &AggregateSize,
+    ) -> Result<Relation> {
+        let (mut fragments, mut size) = (Vec::new(), size.clone());
+        for scan in scans {
+            let states =
+                self.compute_partial_states(&scan.select_functions(aggregate)?, scan.rows.clone().into(), &size)?;
+            for states in states.fragments {
+                fragments.push(Fragment { plan: scan.count_disjoint_sets(aggregate, states.plan)?, ..states });
+            }
+            // Only the first scan has other functions.
+            size.value_counts.clear();
+        }
+        Ok(Relation { fragments })
+    }
+
+    /// The functions at `disjoint_indices` hold no values in their states.
+    fn count_state_values(
+        &mut self,
+        aggregate: &AggregateExec,
+        disjoint_indices: &[usize],
+    ) -> Result<Vec<(AggregateId, f64)>> {
         let mut value_counts = Vec::new();
-        for function in aggregate.aggr_expr() {
+        for (_, function) in
+            aggregate.aggr_expr().iter().enumerate().filter(|(index, _)| !disjoint_indices.contains(index))
+        {
             let Some(identifier) = AggregateId::identify_function(function.fun()) else { continue };
             if identifier.counts_values() {
                 value_counts.push((

@@ -31,7 +31,7 @@ const MIN_SPLITS_PER_CELL: usize = 2;
 /// Time slices are considered if exchanging one state for each group takes this share of the scan's time.
 const MIN_STATE_TIME_SHARE: f64 = 0.005;
 /// Splits that cover one time may still have different keys, as in sorted files. Their periods are then long.
-const MAX_WASTED_SCAN_SHARE: f64 = 0.3;
+pub(crate) const MAX_WASTED_SCAN_SHARE: f64 = 0.3;
 /// With fewer files for each period, runs of row groups are time slices already.
 const MIN_STREAM_COUNT: f64 = 2.0;
 
@@ -44,13 +44,26 @@ pub(crate) struct Groups<'a> {
     pub allows_key_ranges: bool,
 }
 
-/// Returns the largest share of the rows in one cell, if each split's rows are divided evenly among its cells.
-fn estimate_largest_share(scan: &CellScan, tree: &CellTree) -> Result<f64> {
-    let (cells, row_counts) = (tree.assign_extents(&scan.extents, &[ShiftRange::NONE])?, &scan.extents.row_counts);
+pub(crate) struct GroupCells {
+    pub scan: CellScan,
+    /// Some of the keys of the groups, or a constant time.
+    pub columns: CellColumns,
+    pub tree: CellTree,
+}
+
+/// Returns the share of the rows in each of `cells`, which list their splits, if each split's rows are divided evenly
+/// among its cells.
+pub(crate) fn estimate_cell_shares(scan: &CellScan, cells: &[Vec<usize>]) -> Vec<f64> {
+    let row_counts = &scan.extents.row_counts;
     let mut cell_counts = vec![0.0; row_counts.len()];
     cells.iter().flatten().for_each(|&index| cell_counts[index] += 1.0);
     let count_rows = |indices: &Vec<usize>| indices.iter().map(|&index| row_counts[index] / cell_counts[index]).sum();
-    Ok(cells.iter().map(count_rows).fold(0.0, f64::max) / scan.get_row_count())
+    cells.iter().map(count_rows).map(|row_count: f64| row_count / scan.get_row_count().max(1.0)).collect()
+}
+
+fn estimate_largest_share(scan: &CellScan, tree: &CellTree) -> Result<f64> {
+    let cells = tree.assign_extents(&scan.extents, &[ShiftRange::NONE])?;
+    Ok(estimate_cell_shares(scan, &cells).into_iter().fold(0.0, f64::max))
 }
 
 impl Distributor {
@@ -152,6 +165,21 @@ impl Distributor {
         source: &CellSource,
         task_count: u32,
     ) -> Result<Option<Fragment>> {
+        let Some(GroupCells { scan, columns, tree }) = self.choose_group_cells(groups, source, task_count)? else {
+            return Ok(None);
+        };
+        let mut rows = self.scan_cells(&scan, &tree, &[ShiftRange::NONE], PieceRows::Whole)?;
+        rows.declare_cells(scan.describe_placement(&Arc::new(tree), &columns));
+        Ok(Some(rows))
+    }
+
+    /// Returns the cells that [`Self::scan_whole_groups`] reads.
+    pub fn choose_group_cells(
+        &mut self,
+        groups: Groups<'_>,
+        source: &CellSource,
+        task_count: u32,
+    ) -> Result<Option<GroupCells>> {
         let Groups { input, keys, has_small_groups, allows_key_ranges } = groups;
         let choose_key =
             |keys: &[Expression]| choose_cell_key(&source.table, keys).map(|index| Arc::clone(&keys[index]));
@@ -197,9 +225,7 @@ impl Distributor {
                 && scan.is_cheaper_in_place(&tree, &shifts, 1)?
                 && scan.select_rows_outside_cells()?.is_none()
             {
-                let mut rows = self.scan_cells(&scan, &tree, &shifts, PieceRows::Whole)?;
-                rows.declare_cells(scan.describe_placement(&Arc::new(tree), &columns));
-                return Ok(Some(rows));
+                return Ok(Some(GroupCells { scan, columns, tree }));
             }
         }
         Ok(None)

@@ -16,8 +16,9 @@ use crate::cost::{
     JOIN_BUILD_SECONDS_PER_ROW, JOIN_PROBE_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, PAIR_SECONDS, estimate_row_bytes,
     estimate_transfer_seconds,
 };
+use crate::distribute::aggregate::find_raw_aggregate;
 use crate::distribute::cell_join::choose_band_build_side;
-use crate::distribute::join_inputs::{remove_repeated_rows, replicate_plan};
+use crate::distribute::join_inputs::{clear_unused_columns, remove_repeated_rows, replicate_plan};
 use crate::distribute::partitioning::{Partitioning, list_copies};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::self_join::SelfJoin;
@@ -26,6 +27,7 @@ use crate::distribute::union::relabel_fragment;
 use crate::distribute::{Distributor, RequiredProperties};
 use crate::join_columns::{JoinColumns, LEFT, RIGHT};
 use crate::physical::band::detect_band_join;
+use crate::row_pipeline::RowPipeline;
 
 /// The bytes in memory above which an input with join keys is not broadcast.
 const MAX_BROADCAST_BYTES: f64 = MAX_TASK_INPUT_BYTES / 3.0;
@@ -35,6 +37,10 @@ const MIN_ROWS_PER_SKEWED_KEY: f64 = 100.0;
 /// Of two inputs of similar expected size, the one whose filter may select outliers is likely the smaller. Its low
 /// estimate counts down to this fraction of the expected one.
 const MIN_LIKELY_FRACTION: f64 = 0.25;
+
+/// The keys of an aggregate may be correlated, as a symbol and its prices are, so that it has this many times fewer groups
+/// than its low estimate.
+const MAX_GROUP_ESTIMATE_ERROR: f64 = 50.0;
 
 /// What the three join nodes have in common. Arrays are indexed by side.
 pub(crate) struct Join<'a> {
@@ -165,14 +171,16 @@ impl Distributor {
                 && is_probe_unplaced
                 && self.can_plan_alternatives()
             {
-                let build = match SharedRows::find_in(children[side]) {
-                    Some(shared) => shared.clone(),
-                    None => self.commit_relation(relations[side].clone())?,
-                };
-                relations[side] = build.read_rows()?;
+                let build = self.commit_join_input(&join, &mut relations, side)?;
                 return self.plan_alternatives(&build, max_bytes, |distributor, is_small| match is_small {
                     true => distributor.broadcast_join(&join, relations.clone(), side, probe_seconds, max_bytes),
-                    false => distributor.partition_join(&join, relations.clone(), task_count, small_side),
+                    false => distributor.exchange_join_inputs(
+                        &join,
+                        relations.clone(),
+                        task_count,
+                        small_side,
+                        probe_seconds,
+                    ),
                 });
             }
             if byte_counts[side] <= max_bytes || join.keys[LEFT].is_empty() {
@@ -187,7 +195,55 @@ impl Distributor {
         }
         let task_count =
             if join.keys[LEFT].is_empty() { 1 } else { self.choose_elastic_width(task_count, &relations.each_ref()) };
-        self.partition_join(&join, relations, task_count, small_side)
+        self.exchange_join_inputs(&join, relations, task_count, small_side, probe_seconds)
+    }
+
+    /// Commits the input `side`, so that its size can choose between two plans, and makes `relations` read it.
+    fn commit_join_input(&mut self, join: &Join<'_>, relations: &mut [Relation; 2], side: usize) -> Result<SharedRows> {
+        let rows = match SharedRows::find_in(join.node.children()[side]) {
+            Some(shared) => shared.clone(),
+            None => self.commit_relation(relations[side].clone())?,
+        };
+        relations[side] = rows.read_rows()?;
+        Ok(rows)
+    }
+
+    /// Sends the small input to the cells of the large one, if that moves far fewer rows than partitioning both.
+    fn exchange_join_inputs(
+        &mut self,
+        join: &Join<'_>,
+        mut relations: [Relation; 2],
+        task_count: u32,
+        small_side: usize,
+        probe_seconds: f64,
+    ) -> Result<Relation> {
+        let is_exchanged =
+            task_count > 1 && relations[1 - small_side].fragments.iter().all(|rows| rows.stage_index.is_none());
+        let cells = is_exchanged.then(|| self.plan_shared_cells(join, small_side, probe_seconds)).transpose()?;
+        let Some(cells) = cells.flatten() else { return self.partition_join(join, relations, task_count, small_side) };
+        let small_input = join.node.children()[small_side];
+        let row_bytes = estimate_row_bytes(&small_input.schema());
+        let [low_bytes, high_bytes] = self.estimator.estimate_row_range(small_input)?.map(|count| count * row_bytes);
+        let has_groups = find_raw_aggregate(&RowPipeline::decompose(small_input)?.source).is_some();
+        let may_be_small = low_bytes <= cells.max_small_bytes * if has_groups { MAX_GROUP_ESTIMATE_ERROR } else { 1.0 };
+        let plan_join = |distributor: &mut Self, relations: [Relation; 2], is_small| match is_small {
+            true => {
+                distributor.broadcast_to_cells(join, &cells, relations[small_side].clone(), small_side, probe_seconds)
+            }
+            false => distributor.partition_join(join, relations, task_count, small_side),
+        };
+        let is_small = high_bytes <= 2.0 * cells.max_small_bytes;
+        if is_small || !may_be_small || task_count <= MAX_UNMEASURED_TASK_COUNT || !self.can_plan_alternatives() {
+            return plan_join(self, relations, is_small);
+        }
+        let rows = self.commit_join_input(join, &mut relations, small_side)?;
+        self.plan_alternatives(&rows, cells.max_small_bytes, |distributor, is_small| {
+            let mut relations = relations.clone();
+            if is_small {
+                relations[small_side] = rows.clone().limit_estimates(cells.max_small_bytes / row_bytes).read_rows()?;
+            }
+            plan_join(distributor, relations, is_small)
+        })
     }
 
     fn broadcast_join(
@@ -230,30 +286,50 @@ impl Distributor {
         // An input that is partitioned by some of the keys already stays in its tasks, and the other one follows it.
         let mut key_indices: Vec<usize> = (0..join.keys[LEFT].len()).collect();
         let existing_partitionings = [LEFT, RIGHT].map(|side| find_partitioning(&relations[side], &join.keys[side]));
-        let kept_partitioning = [1 - build_side, build_side].into_iter().find_map(|side| {
+        let find_kept_partitioning = |side: usize| {
             existing_partitionings[side].as_ref().filter(|(_, existing_count)| 2 * existing_count >= task_count)
-        });
+        };
+        let probe_side = 1 - build_side;
+        let filter = match task_count > 1 && find_kept_partitioning(probe_side).is_none() {
+            true => self.plan_bloom_filter(join, probe_side, &relations[probe_side])?,
+            false => None,
+        };
+        let kept_partitioning =
+            [probe_side, build_side].into_iter().find_map(find_kept_partitioning).filter(|_| filter.is_none());
         if let Some(partitioning) = kept_partitioning {
             (key_indices, task_count) = partitioning.clone();
+        } else if let Some(filter) = filter {
+            let [build_bytes, probe_bytes] = [build_side, probe_side].map(|side| relations[side].get_byte_count());
+            let share = (build_bytes + filter.pass_fraction * probe_bytes) / (build_bytes + probe_bytes);
+            task_count = ((share * f64::from(task_count)) as u32).max(2);
         }
-        let mut inputs = Vec::new();
-        for (side, mut relation) in relations.into_iter().enumerate() {
-            inputs.push(if kept_partitioning.is_some() && existing_partitionings[side].as_ref() == kept_partitioning {
-                relation.fragments.remove(0)
-            } else {
-                let keys: Vec<Expression> =
-                    key_indices.iter().map(|&index| Arc::clone(&join.keys[side][index])).collect();
-                let remove_duplicates = |fragment| remove_repeated_rows(join, side, fragment);
-                self.partition_by_hash(
-                    relation.map_fragments(remove_duplicates)?,
-                    &keys,
-                    task_count,
-                    &remove_duplicates,
-                )?
-            });
+        let mut sides = Vec::from_iter(relations.into_iter().enumerate());
+        // The filter of the probe side needs the committed build side.
+        sides.rotate_left(if filter.is_some() { build_side } else { 0 });
+        let (mut inputs, mut hashes) = (Vec::new(), None);
+        for (side, mut relation) in sides {
+            if kept_partitioning.is_some() && existing_partitionings[side].as_ref() == kept_partitioning {
+                inputs.insert(side.min(inputs.len()), relation.fragments.remove(0));
+                continue;
+            }
+            let keys = Vec::from_iter(key_indices.iter().map(|&index| Arc::clone(&join.keys[side][index])));
+            if let Some((filter, hashes)) = filter.zip(hashes.take()) {
+                relation = self.apply_bloom_filter(filter, hashes, relation, &keys)?;
+            }
+            if task_count > 1 {
+                relation = relation.map_fragments(|fragment| clear_unused_columns(join, side, fragment))?;
+            }
+            let remove_duplicates = |fragment| remove_repeated_rows(join, side, fragment);
+            relation = relation.map_fragments(remove_duplicates)?;
+            if filter.is_some() && side == build_side {
+                let captured = self.capture_key_hashes(relation, &keys)?;
+                (relation, hashes) = (captured.0, Some(captured.1));
+            }
+            let input = self.partition_by_hash(relation, &keys, task_count, &remove_duplicates)?;
+            inputs.insert(side.min(inputs.len()), input);
         }
         // Dividing a key among tasks loses the partitioning, which later operators need only if they have many groups.
-        let (probe_side, probe) = (1 - build_side, join.node.children()[1 - build_side]);
+        let probe = join.node.children()[probe_side];
         let key_count = self.estimator.estimate_distinct_count(&join.keys[probe_side], probe)?;
         let is_key =
             |&(side, column): &(usize, usize)| join.keys[side].iter().any(|key| get_column_index(key) == Some(column));

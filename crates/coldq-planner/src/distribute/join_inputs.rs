@@ -1,23 +1,26 @@
 //! Replicates a small scan into each task of a join, or exchanges only the distinct keys of the large input.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_scan::TableScanExec;
-use datafusion::arrow::datatypes::{Field, Schema};
-use datafusion::common::JoinType;
+use datafusion::arrow::datatypes::{Field, FieldRef, Schema};
+use datafusion::common::{JoinSide, JoinType, ScalarValue};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::error::Result;
+use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
 
-use crate::columns::get_column_index;
+use crate::columns::{create_column, get_column_index};
 use crate::cost::{AGGREGATE_SECONDS_PER_ROW, estimate_row_bytes};
 use crate::distribute::Distributor;
 use crate::distribute::join::Join;
@@ -85,15 +88,20 @@ pub(crate) fn scan_keys(source: &ScanSource, keys: &[Expression]) -> Result<Plan
     project_columns(scan, &keys, &schema)
 }
 
-/// Drops most repeated rows of `side` before an exchange, if `join` only tests whether that side has a key.
-pub(crate) fn remove_repeated_rows(join: &Join<'_>, side: usize, fragment: Fragment) -> Result<Fragment> {
-    let (schema, emits_pairs) =
-        (fragment.plan.schema(), join.columns.join_type == JoinType::Inner || join.columns.join_type.is_outer());
+/// Returns true if `join` only tests whether `side` has a key.
+pub(crate) fn tests_only_keys(join: &Join<'_>, side: usize) -> bool {
+    let emits_pairs = join.columns.join_type == JoinType::Inner || join.columns.join_type.is_outer();
     let has_only_keys = join.node.downcast_ref::<HashJoinExec>().is_some_and(|join| join.filter().is_none())
         && join.keys[side].iter().all(|key| get_column_index(key).is_some());
-    if emits_pairs || !has_only_keys || !join.can_broadcast(side) || fragment.task_count == 1 {
+    !emits_pairs && has_only_keys && join.can_broadcast(side)
+}
+
+/// Drops most repeated rows of `side` before an exchange, if `join` only tests whether that side has a key.
+pub(crate) fn remove_repeated_rows(join: &Join<'_>, side: usize, fragment: Fragment) -> Result<Fragment> {
+    if !tests_only_keys(join, side) || fragment.task_count == 1 {
         return Ok(fragment);
     }
+    let schema = fragment.plan.schema();
     let names = schema.fields().iter().map(|field| field.name().clone());
     let group_by = PhysicalGroupBy::new_single(list_columns(&schema).into_iter().zip(names).collect());
     let plan = AggregateExec::try_new(
@@ -105,6 +113,38 @@ pub(crate) fn remove_repeated_rows(join: &Join<'_>, side: usize, fragment: Fragm
         schema,
     )?;
     Ok(fragment.extend_in_place(Arc::new(plan), 1.0, AGGREGATE_SECONDS_PER_ROW))
+}
+
+/// Replaces the columns of `side` that `join` does not read by NULL, which an exchange stores in no space. Such a
+/// column remains where a key has been computed from it.
+pub(crate) fn clear_unused_columns(join: &Join<'_>, side: usize, fragment: Fragment) -> Result<Fragment> {
+    let Some(node) = join.node.downcast_ref::<HashJoinExec>() else { return Ok(fragment) };
+    let keys = node.on().iter().flat_map(|(left, right)| collect_columns([left, right][side]));
+    let filter_columns = node.filter().into_iter().flat_map(JoinFilter::column_indices);
+    let filter_columns = filter_columns.filter(|column| column.side == [JoinSide::Left, JoinSide::Right][side]);
+    let outputs = join.columns.sources.iter().flatten().filter(|source| source.0 == side).map(|source| source.1);
+    let used_indices: HashSet<usize> =
+        keys.map(|column| column.index()).chain(filter_columns.map(|column| column.index)).chain(outputs).collect();
+    let schema = fragment.plan.schema();
+    if used_indices.len() == schema.fields().len() {
+        return Ok(fragment);
+    }
+    let sources = Vec::from_iter((0..schema.fields().len()).map(|index| used_indices.get(&index).copied()));
+    let columns = select_columns(&schema, |index| Some(create_column(&schema, sources[index]?)))?;
+    let plan = project_columns(Arc::clone(&fragment.plan), &columns, &schema)?;
+    let byte_count = fragment.row_count * estimate_row_bytes(&schema.project(&Vec::from_iter(used_indices))?);
+    Ok(Fragment { byte_count, ..fragment.extend(plan, 1.0, 0.0, &sources) })
+}
+
+/// Returns an expression for each field of `schema`: the one that `find_column` gives, or else NULL.
+pub(crate) fn select_columns(
+    schema: &Schema,
+    find_column: impl Fn(usize) -> Option<Expression>,
+) -> Result<Vec<Expression>> {
+    let select_column = |(index, field): (usize, &FieldRef)| {
+        find_column(index).map_or_else(|| ScalarValue::try_new_null(field.data_type()).map(lit), Ok)
+    };
+    schema.fields().iter().enumerate().map(select_column).collect()
 }
 
 /// Returns a join like `join`, of `join_type`, between `inputs` on `keys`.

@@ -16,6 +16,7 @@ mod operators;
 mod plan_shapes;
 mod planning_limits;
 mod quantiles;
+mod reduced_exchanges;
 mod row_order;
 mod shared_stages;
 mod test_database;

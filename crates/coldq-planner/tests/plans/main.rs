@@ -114,6 +114,39 @@ async fn asof_joins_of_many_days_match_their_snapshot() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn joins_and_distinct_counts_keep_the_quotes_out_of_the_exchange() -> Result<()> {
+    let join = |small_input: &str, condition: &str| {
+        format!(
+            "SELECT q.venue, count(*) FROM quotes q JOIN {small_input} t ON q.symbol = t.symbol AND {condition} GROUP BY 1"
+        )
+    };
+    let bars =
+        "(SELECT symbol, time_bucket(INTERVAL 5 MINUTE, ts) AS bar, max(price) AS high FROM trades GROUP BY ALL)";
+    let levels = "(SELECT DISTINCT symbol, venue, date, price FROM trades)";
+    let queries = [
+        join(bars, "time_bucket(INTERVAL 5 MINUTE, q.ts) = t.bar AND q.bid > t.high"),
+        join(levels, "q.venue = t.venue AND q.date = t.date AND q.bid = t.price"),
+        join("(FROM trades WHERE date = '2026-01-05')", "hash(q.ts) = hash(t.ts)"),
+        "SELECT symbol, ts FROM trades EXCEPT SELECT symbol, ts FROM quotes".to_owned(),
+        "SELECT symbol, count(DISTINCT ts), count(DISTINCT venue_ts) FROM quotes GROUP BY 1".to_owned(),
+    ];
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let archive =
+            Archive { layout, day_count: DAYS.len(), rows_per_row_group: 65_536, has_date_directories: false };
+        let tables = create_tables(archive).await?;
+        for sql in &queries {
+            let PlannedStatement::Query(query) = plan_sql(sql, &tables, &SqlOptions::default())? else {
+                bail!("the statement is not a query: {sql}");
+            };
+            let stages = plan_query(&query, &PlanOptions::default()).await?.describe_stages()?;
+            let is_in_place = stages.lines().any(|line| line.contains("table=quotes") && line.contains("cell_count"));
+            assert!(is_in_place || stages.contains("ApplyBloomFilter"), "{layout:?}: {sql}\n{stages}");
+        }
+    }
+    Ok(())
+}
+
 fn check_snapshot(name: &str, text: &str) {
     expect_file![Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/plans/snapshots/{name}.txt"))]
         .assert_eq(text);
