@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::scheduler::RESERVATION_TIMEOUT;
+use super::speed::{CpuTicks, SpeedMeter};
 use crate::health::HealthMonitor;
 
 /// A machine accepts workers while it has this much memory available.
@@ -32,6 +33,8 @@ pub(crate) struct LoadReport {
     pub version: LoadVersion,
     pub worker_count: usize,
     pub core_count: usize,
+    /// See [`SpeedMeter::estimate_start_duration`].
+    pub start_duration: Option<Duration>,
     pub has_capacity: bool,
     pub is_impaired: bool,
     /// Reservations that have become workers since the previous report.
@@ -58,6 +61,8 @@ pub(crate) struct LoadTracker {
     load: watch::Sender<Load>,
     /// The last check of the memory floor and its result.
     memory_check: Mutex<Option<(Instant, bool)>>,
+    /// `None` if other nodes run on the same machine. Their measurements would differ only by noise.
+    speed: Option<Mutex<SpeedMeter>>,
 }
 
 /// Counts as one worker until it is dropped.
@@ -67,6 +72,11 @@ impl WorkerSlot {
     /// Returns the node's workers per core, including this one.
     pub fn get_node_load(&self) -> f64 {
         self.0.load.borrow().worker_count as f64 / self.0.core_count as f64
+    }
+
+    /// `cpu_time` is that of a new process until it asked for its first event.
+    pub fn record_start(&self, cpu_time: Duration) {
+        self.0.speed.iter().for_each(|speed| speed.lock().record_start(cpu_time));
     }
 }
 
@@ -80,7 +90,7 @@ impl Drop for WorkerSlot {
 }
 
 impl LoadTracker {
-    pub fn new(incarnation: u64, health: Arc<HealthMonitor>) -> std::io::Result<Arc<Self>> {
+    pub fn new(incarnation: u64, health: Arc<HealthMonitor>, is_machine_shared: bool) -> std::io::Result<Arc<Self>> {
         let core_count = std::thread::available_parallelism()?.get();
         Ok(Arc::new(Self {
             incarnation,
@@ -88,6 +98,7 @@ impl LoadTracker {
             health,
             load: watch::Sender::default(),
             memory_check: Mutex::default(),
+            speed: (!is_machine_shared).then(Mutex::default),
         }))
     }
 
@@ -139,6 +150,7 @@ impl LoadTracker {
             },
             worker_count: load.worker_count,
             core_count: self.core_count,
+            start_duration: self.speed.as_ref().and_then(|speed| speed.lock().estimate_start_duration()),
             has_capacity,
             is_impaired,
             used_reservation_ids: new_reservations.map(|reservation| reservation.reservation_id).collect(),
@@ -151,6 +163,11 @@ impl LoadTracker {
             Some((check_time, has_capacity)) if check_time.elapsed() < MEMORY_POLL_INTERVAL => has_capacity,
             _ => {
                 let has_capacity = read_available_memory_bytes().is_some_and(|bytes| bytes >= MEMORY_FLOOR_BYTES);
+                if let Some(speed) = &self.speed
+                    && let Some(ticks) = CpuTicks::read()
+                {
+                    speed.lock().record_ticks(ticks);
+                }
                 *memory_check = Some((Instant::now(), has_capacity));
                 has_capacity
             }

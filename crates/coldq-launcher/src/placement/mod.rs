@@ -1,8 +1,8 @@
 //! Chooses the machine for each worker and enforces the account's limits.
 //!
-//! The nodes are divided into about sqrt(n) shards. Each shard has a scheduler that places workers on its least loaded
-//! machine and owns the shard's share of the concurrency and scaling limits. Fronts use the shards in turn, and try the
-//! others when one refuses, so the limits hold across the cluster and can also be reached.
+//! The nodes are divided into about sqrt(n) shards. Each shard has a scheduler that places workers where its load and
+//! speed let them run fastest, and owns the shard's share of the concurrency and scaling limits. Fronts use the shards
+//! in turn, and try the others when one refuses, so the limits hold across the cluster and can also be reached.
 //!
 //! A scheduler has only soft state: any member becomes one when it is asked, by reading its members' load. So a
 //! scheduler's loss needs no election; fronts ask the next member.
@@ -10,6 +10,7 @@
 mod load;
 mod scheduler;
 mod shard;
+mod speed;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -32,6 +32,9 @@ const EXCLUSION_DURATION: Duration = Duration::from_millis(500);
 /// workers only if no other can, long before its connection times out.
 const OVERDUE_REPORT_AGE: Duration = Duration::from_millis(400);
 
+/// The share of its cores that a machine is taken to spend on the store's traffic, whatever workers it has.
+const BACKGROUND_LOAD: f64 = 0.35;
+
 enum MemberStatus {
     Unwatched,
     AwaitingReport { deadline: Instant },
@@ -53,6 +56,11 @@ impl Member {
     fn count_workers(&self) -> usize {
         let reported_count = if let MemberStatus::Reported(report) = &self.status { report.worker_count } else { 0 };
         reported_count + self.reservations.len()
+    }
+
+    fn get_start_duration(&self) -> Option<Duration> {
+        let MemberStatus::Reported(report) = &self.status else { return None };
+        report.start_duration
     }
 
     /// Returns `None` if the machine cannot accept a worker.
@@ -130,6 +138,9 @@ impl ShardState {
 
     fn find_least_loaded_member(&self, request: &PlacementRequest, now: Instant) -> Option<usize> {
         let member_count = self.members.len();
+        let mut start_durations = Vec::from_iter(self.members.iter().filter_map(Member::get_start_duration));
+        start_durations.sort();
+        let median_duration = start_durations.get(start_durations.len() / 2);
         let candidates = (0..member_count).filter_map(|offset| {
             let member_index = (self.next_member_index + offset) % member_count;
             let member = &self.members[member_index];
@@ -140,7 +151,10 @@ impl ShardState {
                 has_failed || member.exclusion_end_time > now || (is_impaired && !request.accepts_impaired_nodes);
             let core_count = member.get_core_count().filter(|_| !is_excluded)?;
             let is_overdue = member.unreported_time.is_some_and(|time| now - time > OVERDUE_REPORT_AGE);
-            Some((is_overdue, (member.count_workers() + 1) as f64 / core_count as f64, member_index))
+            let durations = member.get_start_duration().zip(median_duration);
+            let slowness = durations.map_or(1.0, |(duration, &median)| duration.div_duration_f64(median));
+            let load = (member.count_workers() + 1) as f64 / core_count as f64;
+            Some((is_overdue, (load + BACKGROUND_LOAD) * slowness, member_index))
         });
         let best = candidates.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         best.map(|(_, _, member_index)| member_index)
@@ -253,6 +267,7 @@ mod tests {
             version: LoadVersion::default(),
             worker_count,
             core_count,
+            start_duration: None,
             has_capacity: true,
             is_impaired: false,
             used_reservation_ids,
@@ -288,6 +303,23 @@ mod tests {
         place_workers(&mut state, 51, 0, now);
 
         assert_eq!(state.members.iter().map(Member::count_workers).collect::<Vec<_>>(), [10, 40, 10]);
+    }
+
+    #[test]
+    fn fast_machines_get_workers_first_and_slow_ones_get_fewer() {
+        let now = Instant::now();
+        let mut state = create_shard(Shard::from_node_index(0, 3), "standard", now);
+        for (member_index, start_ms) in [24, 8, 7].into_iter().enumerate() {
+            let start_duration = Some(Duration::from_millis(start_ms));
+            state.apply_report(member_index, LoadReport { start_duration, ..build_report(0, 2, Vec::new()) });
+        }
+
+        let node_indices =
+            Vec::from_iter(place_workers(&mut state, 4, 0, now).iter().map(|placement| placement.node_index));
+        place_workers(&mut state, 26, 0, now);
+
+        assert_eq!(node_indices, [2, 1, 2, 1]);
+        assert_eq!(state.members.iter().map(Member::count_workers).collect::<Vec<_>>(), [3, 13, 14]);
     }
 
     #[test]

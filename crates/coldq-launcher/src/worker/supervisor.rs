@@ -117,6 +117,9 @@ impl<'a> Supervisor<'a> {
                 biased;
                 Some(event) = self.runtime.server.events.recv() => match event {
                     RuntimeEvent::EventRequested(request) => {
+                        if self.start_time.is_none() && !is_waiting {
+                            slot.record_start(self.runtime.process.read_cpu_time());
+                        }
                         self.runtime.server.event_request = Some(request);
                         Ok(())
                     }
