@@ -38,10 +38,10 @@ def read_stages(log: RunLog, run: Run) -> list[Stage]:
 def compute_limit_seconds(run: Run, core_count: int) -> float:
     """Returns the launch, plus the CPU time of the workers and of their bytes, spread over all cores."""
     statistics = run.statistics
-    cpu_seconds: float = statistics["usage"]["cpu_seconds"] + statistics["bytes_scanned"] * SECONDS_PER_SCANNED_BYTE
-    cpu_seconds += statistics["bytes_exchanged"] * SECONDS_PER_EXCHANGED_BYTE
-    launch_seconds = 1 if statistics["worker_count"] >= 10 else 0.5
-    return launch_seconds + cpu_seconds / core_count
+    network_seconds: float = statistics["bytes_scanned"] * SECONDS_PER_SCANNED_BYTE
+    network_seconds += statistics["bytes_exchanged"] * SECONDS_PER_EXCHANGED_BYTE
+    launch_seconds: float = 1 if statistics["worker_count"] >= 10 else 0.5
+    return launch_seconds + float(statistics["usage"]["cpu_seconds"] + network_seconds) / core_count
 
 
 def get_finish_ms(stage: Stage, fraction: float) -> int:
