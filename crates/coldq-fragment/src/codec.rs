@@ -44,6 +44,8 @@ pub struct ScanCounters {
     pub assigned_row_count: AtomicU64,
     /// Assigned rows that have been decoded or skipped.
     pub passed_row_count: AtomicU64,
+    /// The read-ahead that scans have asked for before their execution.
+    pub early_bytes: AtomicU64,
 }
 
 impl ScanCounters {

@@ -9,6 +9,7 @@ mod batches;
 mod buffer_rows;
 pub mod capture;
 pub mod cells;
+mod early_scans;
 mod expressions;
 mod filter;
 pub mod hash_aggregate;

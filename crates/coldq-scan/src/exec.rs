@@ -19,6 +19,7 @@ use futures::stream::BoxStream;
 use itertools::Itertools;
 
 use crate::definition::{ScanDefinition, create_schema};
+use crate::early_start::StartedBatches;
 use crate::estimates::{Assumption, estimate_statistics};
 use crate::planning::{SplitPlanner, SplitSet};
 use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
@@ -66,7 +67,8 @@ pub struct TableScanExec {
     /// True while each split is a whole manifest. Such a scan has bounds and estimates, but cannot run.
     is_deferred: bool,
     /// Set on a worker if the scan is divided among pieces.
-    cursor: Option<Arc<PieceCursor>>,
+    pub(crate) cursor: Option<Arc<PieceCursor>>,
+    pub(crate) started_batches: StartedBatches,
     pub(crate) planning: Option<Arc<PlanningState>>,
     store: Arc<dyn ObjectStore>,
     counters: Arc<ScanCounters>,
@@ -111,6 +113,7 @@ impl TableScanExec {
             is_divided_among_pieces: true,
             is_deferred: false,
             cursor: None,
+            started_batches: StartedBatches::default(),
             planning: None,
             store,
             counters,
@@ -271,7 +274,7 @@ impl TableScanExec {
         summarize_row_groups(self.create_read_context(context)?, splits, columns)
     }
 
-    fn create_read_context(&self, context: &TaskContext) -> Result<Arc<ReadContext>> {
+    pub(crate) fn create_read_context(&self, context: &TaskContext) -> Result<Arc<ReadContext>> {
         let (definition, store, counters) =
             (Arc::clone(&self.definition), Arc::clone(&self.store), Arc::clone(&self.counters));
         ReadContext::new(definition, store, counters, context).map(Arc::new)
@@ -491,6 +494,7 @@ impl ExecutionPlan for TableScanExec {
             return internal_err!("a scan with task assignments runs only as one task of a stage");
         }
         self.check_has_files()?;
-        read_splits(self.create_read_context(&context)?, &self.splits, self.cursor.clone())
+        let start_reading = || read_splits(self.create_read_context(&context)?, &self.splits, self.cursor.clone());
+        self.started_batches.take_batches().map_or_else(start_reading, Ok)
     }
 }

@@ -8,6 +8,7 @@ mod computed_bounds;
 mod cyclic_ranges;
 mod decode;
 mod definition;
+mod early_start;
 mod estimates;
 mod exec;
 mod join_filter;

@@ -118,6 +118,9 @@ impl AsofJoinExec {
             spill_depth: 0,
             context,
         };
+        if inputs.needs_latest_rows {
+            crate::early_scans::start_scans(&self.right, &inputs.context)?;
+        }
         Ok(match fits_in_i64(&self.specification.right_time.data_type(&self.right.schema())?) {
             true => join_inputs::<i64>(inputs),
             false => join_inputs::<WideTime>(inputs),

@@ -45,6 +45,7 @@ pub(super) fn run_join(join: BandJoin, children: &[Plan], context: Arc<TaskConte
         join: Arc::new(join),
         context,
     };
+    crate::early_scans::start_scans(&run.probe_plan, &run.context)?;
     Ok(futures::stream::try_unfold(run, Run::produce_batch).boxed())
 }
 

@@ -38,6 +38,7 @@ use parking_lot::Mutex;
 use parquet::file::metadata::ParquetMetaData;
 
 use self::filter_order::{Predicate, order_predicates};
+pub(crate) use self::prefetch::MAX_SHORT_SCAN_BYTES;
 use self::prefetch::{FetchedRowGroup, Prefetcher};
 use self::progress::ScanProgress;
 pub(crate) use self::request_budget::{RateFractions, RequestBudget, divide_request_rates, get_prefix};
@@ -64,7 +65,7 @@ pub(crate) struct ReadContext {
     batch_size: usize,
     max_batch_bytes: usize,
     /// Bounds the read-ahead of all scans of the process, such as the branches of a union. Each may always hold one unit.
-    max_buffered_bytes: u64,
+    pub max_buffered_bytes: u64,
     /// Has the output schema.
     empty_batch: RecordBatch,
     /// In the order of evaluation.

@@ -25,7 +25,7 @@ use crate::Split;
 
 const MIB: u64 = 1 << 20;
 /// A shorter scan requests everything at once, because a second round trip would be much of its time.
-const MAX_SHORT_SCAN_BYTES: u64 = 64 * MIB;
+pub(crate) const MAX_SHORT_SCAN_BYTES: u64 = 64 * MIB;
 const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
 const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;

@@ -92,6 +92,7 @@ pub(super) fn aggregate_bands(
         let remaining_batches = Some(stream::once(async move { plan.execute(0, context) }).try_flatten().boxed());
         Input { schema, batches: Vec::new(), remaining_batches, byte_count: 0, slot_bytes_per_row }
     };
+    children.iter().try_for_each(|child| crate::early_scans::start_scans(child, &context))?;
     let slots_per_left_row = 2 + operator.specification.thresholds.len();
     let (left, right) =
         (create_input(&children[0], slots_per_left_row * slot_bytes), create_input(&children[1], slot_bytes));

@@ -199,6 +199,7 @@ impl ResumeWindows {
         let (operator, children) = (self.clone(), children.to_vec());
         let batches = async move {
             let (schema, (node, keys)) = (operator.get_schema(&children)?, find_window_node(&children[0])?);
+            crate::early_scans::start_scans(&children[0], &context)?;
             let table =
                 Arc::new(Mutex::new(SummaryTable::load(Arc::clone(&children[1]), keys.to_vec(), &context).await?));
             let seed_table = Arc::clone(&table);
