@@ -67,9 +67,10 @@ impl CallLog {
         self.0.lock().summary
     }
 
-    /// Records that a supervisor has seen replacements of `replaced_count` of its `child_count` children.
-    pub fn record_replacements(&self, replaced_count: usize, child_count: usize) {
-        self.0.lock().has_many_replacements |= replaced_count > child_count / 10;
+    /// Records that a supervisor has seen replacements of `replaced_count` of its `child_count` children. A parent's few
+    /// children are too small a sample of `worker_count`: one fault among them would delay the result by a census.
+    pub fn record_replacements(&self, replaced_count: usize, child_count: usize, worker_count: usize) {
+        self.0.lock().has_many_replacements |= replaced_count > (child_count / 10).max((worker_count / 25).min(3));
     }
 
     pub fn has_many_replacements(&self) -> bool {

@@ -302,7 +302,11 @@ impl Supervisor {
             }
         }
         let replaced_count = state.children.iter().filter(|child| child.generation > 0).count();
-        self.query.call_log.record_replacements(replaced_count, state.children.len());
+        self.query.call_log.record_replacements(
+            replaced_count,
+            state.children.len(),
+            self.query.plan.count_workers() as usize,
+        );
         state.list_count += 1;
         if state.list_count == 1 && state.has_adopted_children {
             for (child_index, child) in state.children.iter_mut().enumerate() {
