@@ -83,11 +83,15 @@ impl RateHistory {
 
     /// Returns the time until the counter `index` completes, if it has advanced for long enough to tell.
     fn extrapolate_count(&self, index: usize) -> Option<f64> {
+        // A scan that starts late lowers the finished fraction, so only the samples since then show its rate.
+        let get_completed = |position: usize| self.samples[position].counts[index].completed;
+        let start = (1..self.samples.len()).rfind(|&position| get_completed(position) < get_completed(position - 1));
+        let list_samples = || self.samples.range(start.unwrap_or(0)..);
         // The wait for the first rows must not lower the rate.
-        let first = self.samples.iter().find(|sample| sample.counts[index].completed > 0.0)?;
+        let first = list_samples().find(|sample| sample.counts[index].completed > 0.0)?;
         let WorkCount { completed, total } = self.samples.back()?.counts[index];
         // Nor must the time since the latest of a few large steps.
-        let last = self.samples.iter().find(|sample| sample.counts[index].completed == completed)?;
+        let last = list_samples().find(|sample| sample.counts[index].completed == completed)?;
         let seconds = last.seconds - first.seconds;
         let advance = completed - first.counts[index].completed;
         (seconds >= MIN_OBSERVATION_SECONDS && advance > 0.0).then(|| seconds * (total - completed).max(0.0) / advance)
@@ -137,5 +141,22 @@ impl RateHistory {
             is_contended,
             is_slow,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_that_starts_after_a_finished_one_has_its_own_rate() {
+        let mut history = RateHistory::new(RateSample::default());
+        let estimates = std::iter::zip(1.., [0.45, 1.0, 0.1, 0.2, 0.3, 0.4, 0.5]).map(|(step, completed)| {
+            let mut sample = RateSample { seconds: 0.1 * f64::from(step), ..RateSample::default() };
+            sample.counts[0] = WorkCount { completed, total: 1.0 };
+            history.add_sample(sample)
+        });
+        let estimate = Vec::from_iter(estimates)[6];
+        assert!((estimate.remaining_seconds - 0.5).abs() < 1e-6, "estimate={estimate:?}");
     }
 }
