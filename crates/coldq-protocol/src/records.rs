@@ -11,7 +11,7 @@ use crate::{QueryId, QueryStatistics, TaskError};
 /// The version of the stored records and of a worker's response.
 pub const FORMAT_VERSION: u32 = 1;
 /// Covers the encodings of plans and scratch objects, which the client and the workers must share.
-pub const INVOCATION_FORMAT_VERSION: u32 = 8;
+pub const INVOCATION_FORMAT_VERSION: u32 = 9;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct QueryRecord {
@@ -239,6 +239,6 @@ mod tests {
     fn invocation_of_an_earlier_client_is_refused() {
         assert_eq!(decode_invocation::<u32>(&encode_invocation(&7)).unwrap(), 7);
         let error = decode_invocation::<u32>(br#"{"format_version":2,"content":7}"#).unwrap_err();
-        assert_eq!(error.to_string(), "format_version=2 is not supported, expected 8");
+        assert_eq!(error.to_string(), "format_version=2 is not supported, expected 9");
     }
 }

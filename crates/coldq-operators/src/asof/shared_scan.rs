@@ -74,6 +74,7 @@ async fn index_left_rows(joins: &[&AsofJoinExec], context: &Arc<TaskContext>) ->
 }
 
 async fn collect_needed_rows(joins: &[&AsofJoinExec], context: &Arc<TaskContext>) -> Result<BatchBuffer> {
+    crate::early_scans::start_scans(joins[0].get_right(), context)?;
     let (right, mut joiners) = (joins[0].get_right(), index_left_rows(joins, context).await?);
     let (mut senders, receivers): (Vec<_>, Vec<_>) = joins.iter().map(|_| mpsc::channel::<RecordBatch>(0)).unzip();
     let send_batches = async move {
