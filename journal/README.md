@@ -17,6 +17,9 @@ Each note records one design decision: the problem, the options that were tried,
 - [The tail of a large scan](tails.md)
 - [Where five-day queries lose time in the runtime](stage-tails.md)
 - [Where the time goes on 480 cores](where-time-goes.md)
+- [Placing workers by the speed of their machines](placement-by-speed.md)
+- [Stragglers on uneven machines](stragglers-on-uneven-machines.md)
+- [Starting a task's scans together](early-scans.md)
 - [Widths from committed sizes](adaptive-execution.md)
 - [Plans from committed sizes, and tasks of bounded size](plans-from-committed-sizes.md)
 - [Control traffic](control-traffic.md)

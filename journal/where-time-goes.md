@@ -24,3 +24,5 @@ The limit takes the plan's bytes and CPU time as given.
 One machine has no slow neighbors and no costly network, and the simulation has twice preferred a policy that real machines do not.
 
 1. On 48 machines with a fifth of the data: what does each present rule for stragglers gain by itself, which width is fastest, and what delays the last tasks?
+2. On 240 machines with all data: where does the time go before and after, and what did the changes gain on the held-out queries? Do earlier division and wider stages help where a stage has 300 tasks and several faults?
+   What do eight analysts see while machines fail?

@@ -192,3 +192,25 @@ async fn only_a_scan_that_reads_an_archived_file_is_refused() -> Result<()> {
     assert!(error.contains("archived files cannot be read: file_count=1,"), "{error}");
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn scan_that_starts_early_fetches_its_bytes_once_before_its_execution() -> Result<()> {
+    let (fixture, session) = load_ids().await?;
+    let program = encode_scan(plan_scan(&session, "SELECT id FROM t").await?, 1)?;
+    let plan = decode_task(&fixture, &session, &program, 0, Arc::new(PieceCursor::new(Piece::WHOLE_TASK)))?;
+    let start_early = async || {
+        plan.downcast_ref::<TableScanExec>().expect("the task is a scan").start_early(&session.task_ctx())?;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        Ok(())
+    };
+
+    let ((), early_request_count, _) = fixture.measure_reads(start_early()).await?;
+    let (rows, later_request_count, _) = fixture.measure_reads(collect_rows(Arc::clone(&plan), &session)).await?;
+    let ((), repeated_request_count, _) = fixture.measure_reads(start_early()).await?;
+
+    assert!(early_request_count > 0);
+    assert_eq!((later_request_count, repeated_request_count), (0, 0));
+    assert_eq!(list_ids(&rows), Vec::from_iter(0..30_010));
+    assert_eq!(list_ids(&collect_rows(plan, &session).await?), list_ids(&rows), "a second execution reads again");
+    Ok(())
+}
