@@ -3,6 +3,7 @@
 //! A worker has three threads. The main one runs the commit protocol and all network I/O. Another one runs plans, so
 //! that a long computation delays neither a request nor the reaction to a cancellation. The third samples the memory.
 
+mod allocator;
 mod executor;
 mod memory_monitor;
 mod threads;
@@ -12,6 +13,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+pub use allocator::CachingAllocator;
 use anyhow::Context;
 use coldq_aws::{Cloud, CloudConfig};
 use coldq_protocol::{ProgramVersion, VERSION_REQUEST};

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::allocator::enable_block_cache;
 use crate::memory_monitor::MemoryMonitor;
 
 /// Deeply nested plans and expressions are evaluated recursively. Only the pages in use take memory.
@@ -50,6 +51,7 @@ impl ComputeThread {
         let thread = std::thread::Builder::new().name("compute".to_owned()).stack_size(COMPUTE_STACK_BYTES);
         let (id_sender, id_receiver) = std::sync::mpsc::channel();
         thread.spawn(move || {
+            enable_block_cache((memory_megabytes as usize) << 20);
             id_sender.send(nix::unistd::gettid()).ok();
             runtime.block_on(std::future::pending::<()>());
         })?;

@@ -26,7 +26,7 @@ use crate::terminal::{
 };
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: coldq_worker::CachingAllocator = coldq_worker::CachingAllocator;
 
 /// Serverless SQL over Parquet in an object store.
 #[derive(Parser)]
