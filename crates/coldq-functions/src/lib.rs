@@ -30,7 +30,7 @@ pub use running_functions::RunningFunction;
 pub use session::{configure_session, create_task_context};
 pub use variable_lead::create_variable_lead;
 pub use variable_nth_value::create_variable_nth_value;
-pub use vectorized::{map_values, prefetch_indices, prefetch_value};
+pub use vectorized::{map_values, map_vectorized, prefetch_indices, prefetch_value, run_vectorized};
 
 /// Clears the sign of a NaN, so that Arrow orders it above every number. Every float that is computed must pass this.
 #[inline]

@@ -18,7 +18,6 @@ mod physical;
 mod snappy;
 mod source;
 mod values;
-mod vectorize;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -9,13 +9,13 @@ use arrow::compute::cast;
 use arrow::datatypes::{ArrowNativeType, DataType, TimeUnit};
 use bytes::Bytes;
 use coldq_catalog::has_nanoseconds;
+use coldq_functions::map_vectorized;
 use parquet::basic::Encoding;
 use parquet::data_type::Int96;
 use parquet::errors::{ParquetError, Result};
 
 use super::bit_packing::create_truncation_error;
 use super::delta::DeltaDecoder;
-use super::vectorize::map_vectorized;
 
 /// Skipped values that must be decoded go through a buffer of this length, which stays in the L1 cache.
 const SKIP_BUFFER_LENGTH: usize = 2048;

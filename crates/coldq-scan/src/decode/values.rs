@@ -6,10 +6,10 @@ use arrow::array::{Array, ArrayRef, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::{concat, take};
 use arrow::error::ArrowError;
+use coldq_functions::{map_vectorized, run_vectorized};
 
 use super::RowMask;
 use super::mask::gather_array;
-use super::vectorize::{map_vectorized, run_vectorized};
 
 /// Moves each value to its row, and puts `filler` in the null rows.
 pub(super) fn spread_values<V: Copy>(values: Vec<V>, validity: Option<&BooleanBuffer>, filler: V) -> Vec<V> {

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
-use datafusion::arrow::compute::{SortOptions, take, take_arrays};
-use datafusion::arrow::datatypes::Int64Type;
+use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use datafusion::arrow::compute::SortOptions;
 use datafusion::error::Result;
 use itertools::Itertools;
 
 use super::layout::Chunk;
-use super::stored_batch::{StoredBatch, concatenate_column};
-use super::{PartitionSort, create_sort_keys, create_unnamed_batch, has_long_runs, iterate_runs};
+use super::packed_integers::compute_bounds;
+use super::stored_batch::{RowKeys, SliceReader, StoredBatch, UnpackedColumn};
+use super::{PartitionSort, SortInput, create_sort_keys, create_unnamed_batch, has_long_runs, iterate_runs};
 use crate::sort::packed::sort_row_indices;
 use crate::spill::MemoryBudget;
 use crate::time_encoding::fits_in_i64;
@@ -26,7 +26,7 @@ const BATCH_ROW_COUNT: usize = if cfg!(test) { 100 } else { 8192 };
 /// A chunk whose order is known.
 struct SortedChunk {
     /// The stored columns, in input order.
-    columns: Vec<ArrayRef>,
+    columns: Vec<UnpackedColumn>,
     /// The sorted order, unless it is the input order.
     row_indices: Option<UInt32Array>,
     /// The rows of each key that have not been gathered, with its identifier.
@@ -42,6 +42,7 @@ pub(super) struct ChunkSorter {
     /// A batch is dropped after its last slice.
     batches: Vec<Option<StoredBatch>>,
     unread_slice_counts: Vec<usize>,
+    reader: SliceReader,
     key_values: RecordBatch,
     key_ranks: Vec<u32>,
     budget: MemoryBudget,
@@ -60,21 +61,21 @@ struct Entries {
 }
 
 impl ChunkSorter {
-    /// `budget` has `byte_count` bytes for `batches`, and more for the largest chunk.
+    /// `budget` has the bytes of `input`, and more for the largest chunk.
     pub fn new(
         sort: PartitionSort,
-        batches: Vec<StoredBatch>,
+        SortInput { batches, byte_count, .. }: SortInput,
+        reader: SliceReader,
         chunks: &[Chunk],
         key_values: RecordBatch,
         key_ranks: Vec<u32>,
         budget: MemoryBudget,
-        byte_count: usize,
     ) -> Self {
         let mut unread_slice_counts = vec![0; batches.len()];
         chunks.iter().flat_map(|chunk| &chunk.slices).for_each(|&(index, _)| unread_slice_counts[index] += 1);
         let batch_byte_count = byte_count / batches.len();
         let batches = batches.into_iter().map(Some).collect();
-        Self { sort, batches, unread_slice_counts, key_values, key_ranks, budget, batch_byte_count }
+        Self { sort, batches, unread_slice_counts, reader, key_values, key_ranks, budget, batch_byte_count }
     }
 
     pub fn sort_chunks(mut self, chunks: Vec<Chunk>) -> impl Iterator<Item = Result<KeyedBatch>> {
@@ -111,10 +112,11 @@ impl ChunkSorter {
         }
         let mut key_ids = Vec::with_capacity(max_end - start);
         partitions.iter().for_each(|(rows, key_id)| key_ids.resize(rows.end - start, *key_id));
-        let columns = match &chunk.row_indices {
-            Some(row_indices) => take_arrays(&chunk.columns, &row_indices.slice(start, key_ids.len()), None)?,
-            None => chunk.columns.iter().map(|column| column.slice(start, key_ids.len())).collect(),
+        let gather_column = |column: &UnpackedColumn| match &chunk.row_indices {
+            Some(row_indices) => column.take_rows(&row_indices.slice(start, key_ids.len())),
+            None => column.slice_rows(start, key_ids.len()),
         };
+        let columns = chunk.columns.iter().map(gather_column).try_collect()?;
         let is_continued = std::mem::replace(&mut chunk.is_continued, whole_count == 0);
         Ok(KeyedBatch {
             rows: self.sort.restore_rows(columns, &self.key_values, &UInt32Array::from(key_ids))?,
@@ -138,15 +140,14 @@ impl ChunkSorter {
             (self.batches[*batch_index].as_ref().expect("the batch has an unread slice"), rows.clone())
         };
         let slices = chunk.slices.iter().map(get_slice).collect_vec();
-        let mut entries = self.create_entries(chunk, &slices);
+        let (keys, columns) = self.reader.read_slices(&slices)?;
+        let mut entries = self.create_entries(chunk, keys);
         for (rows, _) in &entries.partitions {
             match &mut entries.values[rows.clone()] {
                 values if values.len() >= MIN_MERGED_ROW_COUNT => values.sort(),
                 values => values.sort_unstable(),
             }
         }
-        let concatenate = |column_index| concatenate_column(&slices, column_index, chunk.row_count);
-        let columns: Vec<ArrayRef> = (0..self.sort.stored_columns.len()).map(concatenate).try_collect()?;
         let mut row_indices = entries.values.iter().map(|entry| (entry & entries.index_mask) as u32).collect_vec();
         self.sort_tied_rows(&entries, &columns, &mut row_indices)?;
         let row_indices = (!row_indices.is_sorted()).then(|| UInt32Array::from(row_indices));
@@ -154,14 +155,8 @@ impl ChunkSorter {
     }
 
     /// Returns the entries grouped by key, and in input order within each key.
-    fn create_entries(&self, chunk: &Chunk, slices: &[(&StoredBatch, Range<usize>)]) -> Entries {
-        let (mut times, mut key_ids) = (Vec::with_capacity(chunk.row_count), Vec::with_capacity(chunk.row_count));
-        for (source, rows) in slices {
-            times.extend_from_slice(&source.times[rows.clone()]);
-            key_ids.extend_from_slice(&source.key_ids[rows.clone()]);
-        }
-        let (minimum, maximum) =
-            times.iter().fold((i64::MAX, i64::MIN), |(minimum, maximum), &time| (minimum.min(time), maximum.max(time)));
+    fn create_entries(&self, chunk: &Chunk, RowKeys { key_ids, times }: RowKeys) -> Entries {
+        let (minimum, maximum) = compute_bounds(&times);
         let index_bit_count = usize::BITS - chunk.row_count.leading_zeros();
         let shift = index_bit_count.saturating_sub(maximum.abs_diff(minimum).leading_zeros());
         let create_entry =
@@ -207,24 +202,27 @@ impl ChunkSorter {
     }
 
     /// Sorts each run of `row_indices` whose entries have equal leading bits by the order keys.
-    fn sort_tied_rows(&self, entries: &Entries, columns: &[ArrayRef], row_indices: &mut [u32]) -> Result<()> {
+    fn sort_tied_rows(&self, entries: &Entries, columns: &[UnpackedColumn], row_indices: &mut [u32]) -> Result<()> {
         let Some(&(time_column, _)) = self.sort.order_columns.first() else { return Ok(()) };
         // A NULL is encoded like an extreme value.
-        let is_time_sorted =
-            entries.is_exact && fits_in_i64(columns[time_column].data_type()) && columns[time_column].null_count() == 0;
+        let time_type = self.sort.schema.field(self.sort.stored_columns[time_column]).data_type();
+        let is_time_sorted = entries.is_exact && fits_in_i64(time_type) && !columns[time_column].has_nulls();
         let order_columns = &self.sort.order_columns[usize::from(is_time_sorted)..];
         if order_columns.is_empty() {
             return Ok(());
         }
         // A table's position is the usual tie breaker, and most runs already ascend by it.
         if let [(column_index, SortOptions { descending: false, .. })] = order_columns
-            && let Some(keys) =
-                columns[*column_index].as_primitive_opt::<Int64Type>().filter(|keys| keys.null_count() == 0)
+            && let Some(keys) = columns[*column_index].get_bigints()
         {
+            // Tied rows are in input order.
+            if keys.is_sorted() {
+                return Ok(());
+            }
             for (rows, _) in &entries.partitions {
                 let mut start = rows.start;
                 for run in entries.values[rows.clone()].chunk_by(|left, right| left ^ right <= entries.index_mask) {
-                    row_indices[start..start + run.len()].sort_by_key(|&row_index| keys.value(row_index as usize));
+                    row_indices[start..start + run.len()].sort_by_key(|&row_index| keys[row_index as usize]);
                     start += run.len();
                 }
             }
@@ -250,7 +248,7 @@ impl ChunkSorter {
         let tied_indices = UInt32Array::from_iter_values(tied_rows.iter().map(|&row_index| row_indices[row_index]));
         let mut keys: Vec<ArrayRef> = vec![Arc::new(UInt32Array::from(run_starts))];
         for &(column_index, _) in order_columns {
-            keys.push(take(&columns[column_index], &tied_indices, None)?);
+            keys.push(columns[column_index].take_rows(&tied_indices)?);
         }
         let sort_keys = create_sort_keys(&[&[(0, SortOptions::default())], order_columns].concat());
         let order = sort_row_indices(&create_unnamed_batch(keys, tied_rows.len())?, &sort_keys)?;

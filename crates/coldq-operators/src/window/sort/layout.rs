@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use coldq_functions::prefetch_indices;
 use datafusion::error::Result;
 use itertools::Itertools;
 
-use super::stored_batch::StoredBatch;
-use super::{SortColumn, has_long_runs, iterate_runs};
+use super::stored_batch::{RowKeys, StoredBatch};
+use super::{has_long_runs, iterate_runs};
 use crate::time_index::compute_key_offsets;
 
 /// A prime, so that the samples do not follow a period of the input.
@@ -27,6 +28,7 @@ pub(super) struct Chunk {
 }
 
 /// A chunk of one key, and the inclusive bounds of the key's times in it.
+#[derive(Clone)]
 struct Cursor {
     chunk_index: u32,
     first_time: i64,
@@ -93,17 +95,19 @@ impl ChunkLayout {
         chunks.start + bounds.partition_point(|&bound| bound <= time) as u32
     }
 
-    /// Returns the chunk of each row. `cursors` has the chunk of each key's previous row.
-    fn find_chunks(&self, batch: &StoredBatch, cursors: &mut [Cursor]) -> Vec<u32> {
+    /// Returns the chunk of each row. At the index of each key's first chunk, `cursors` has that of its previous row.
+    fn find_chunks(&self, batch: &RowKeys, cursors: &mut [Cursor]) -> Vec<u32> {
         let mut find_chunk = |key_id: u32, time: i64| {
-            let cursor = &mut cursors[key_id as usize];
+            let chunks = &self.key_chunks[key_id as usize];
+            let cursor = &mut cursors[chunks.start as usize];
             if time < cursor.first_time || time > cursor.last_time {
-                *cursor = self.create_cursor(&self.key_chunks[key_id as usize], time);
+                *cursor = self.create_cursor(chunks, time);
             }
             cursor.chunk_index
         };
         let mut row_chunks = Vec::with_capacity(batch.key_ids.len());
         if !has_long_runs(&batch.key_ids) {
+            prefetch_indices(&self.key_chunks, batch.key_ids.iter().map(|&key_id| key_id as usize));
             row_chunks
                 .extend(std::iter::zip(&batch.key_ids, &batch.times).map(|(&key_id, &time)| find_chunk(key_id, time)));
             return row_chunks;
@@ -127,17 +131,14 @@ impl ChunkLayout {
         }
     }
 
-    /// Returns `batches` with their rows grouped by chunk, and the chunks that have rows.
-    pub fn group_rows(
-        &self,
-        mut batches: Vec<StoredBatch>,
-        time_column: Option<SortColumn>,
-    ) -> Result<(Vec<StoredBatch>, Vec<Chunk>)> {
+    /// Groups the rows of each of `batches` by chunk, and returns the chunks that have rows.
+    pub fn group_rows(&self, batches: &mut [StoredBatch]) -> Result<Vec<Chunk>> {
         let mut chunks =
             self.chunk_ranks.iter().map(|ranks| Chunk { ranks: ranks.clone(), ..Chunk::default() }).collect_vec();
-        let mut cursors = self.key_chunks.iter().map(|chunks| self.create_cursor(chunks, 0)).collect_vec();
+        // No time is within these bounds.
+        let mut cursors = vec![Cursor { chunk_index: 0, first_time: 1, last_time: 0 }; chunks.len()];
         for (batch_index, batch) in batches.iter_mut().enumerate() {
-            let row_chunks = self.find_chunks(batch, &mut cursors);
+            let row_chunks = self.find_chunks(&batch.unpack_keys(), &mut cursors);
             let mut start = 0;
             let mut add_slice = |chunk_index: u32, row_count: usize| {
                 let chunk = &mut chunks[chunk_index as usize];
@@ -157,9 +158,9 @@ impl ChunkLayout {
                 row_indices[*offset as usize] = row_index;
                 *offset += 1;
             }
-            *batch = batch.take_rows(row_indices, time_column)?;
+            batch.permute_rows(row_indices)?;
         }
         chunks.retain(|chunk| chunk.row_count > 0);
-        Ok((batches, chunks))
+        Ok(chunks)
     }
 }

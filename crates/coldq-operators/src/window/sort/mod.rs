@@ -1,6 +1,7 @@
 //! Sorts the input of a window by its partition keys and its order, one cache-sized chunk at a time.
 //!
-//! 1. Each row gets the identifier of its key, which replaces the key columns until the row is emitted.
+//! 1. Each row gets the identifier of its key, which replaces the key columns until the row is emitted. Its other
+//!    values are packed into a few words.
 //! 2. The keys are ranked and packed into chunks. A frequent key is divided by its first order key, the "time".
 //! 3. The rows of each batch are grouped by chunk, unless they are already.
 //! 4. Each chunk is sorted and gathered when the consumer asks for it.
@@ -9,7 +10,9 @@
 //! Rows that tie keep their order.
 
 mod chunk;
+mod integer_column;
 mod layout;
+mod packed_integers;
 mod stored_batch;
 #[cfg(test)]
 mod tests;
@@ -30,19 +33,22 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use self::chunk::ChunkSorter;
 use self::layout::{ChunkLayout, SAMPLE_INTERVAL};
-use self::stored_batch::{StoredBatch, narrow_column, widen_column};
+use self::stored_batch::{SliceReader, StoredBatch};
 use super::partitions::{KeyedBatchStream, find_partition_starts};
-use crate::batches::{compact_batch, concatenate_batches, release_unused_buffers};
+use crate::batches::{concatenate_batches, release_unused_buffers};
 use crate::get_slice_memory_size;
 use crate::key_table::{KeyTable, find_first_rows};
 use crate::sort::external::sort_externally;
 use crate::sort::packed::sort_row_indices;
 use crate::spill::MemoryBudget;
+use crate::time_encoding::encode_sort_key;
 
 /// A key's row count, rank and chunk, and the digits by which it is ranked.
 const WORKING_BYTES_PER_KEY: usize = 48;
 /// The indices and digits of a row of the chunk that is being sorted.
 const WORKING_BYTES_PER_CHUNK_ROW: usize = 64;
+/// The samples, and the lists of each chunk's slices, which have about 20 rows in an interleaved batch.
+const SLICE_BYTES_PER_ROW: usize = 2;
 
 type SortColumn = (usize, SortOptions);
 
@@ -169,24 +175,29 @@ impl PartitionSort {
             return Ok(stream::empty().boxed());
         };
         let key_values = concatenate_batches(key_schema, std::mem::take(&mut input.key_batches))?;
+        let get_type = |&index: &usize| self.schema.field(index).data_type().clone();
+        let reader = SliceReader::new(&input.batches, self.stored_columns.iter().map(get_type).collect());
         if has_memory {
             let key_order = sort_row_indices(&key_values, &create_sort_keys(&self.partition_columns))?;
             let layout = ChunkLayout::new(&key_order, &input.key_row_counts, &mut input.samples);
-            let (batches, chunks) = layout.group_rows(input.batches, self.order_columns.first().copied())?;
+            let chunks = layout.group_rows(&mut input.batches)?;
             let largest_row_count = chunks.iter().map(|chunk| chunk.row_count).max().unwrap_or(0);
-            let chunk_row_bytes = WORKING_BYTES_PER_CHUNK_ROW + input.byte_count / input.row_count;
+            let chunk_row_bytes =
+                WORKING_BYTES_PER_CHUNK_ROW + reader.get_row_bytes() + input.byte_count / input.row_count;
             if budget.try_resize(input.byte_count + largest_row_count * chunk_row_bytes) {
                 let key_ranks = layout.into_key_ranks();
-                let sorter = ChunkSorter::new(self, batches, &chunks, key_values, key_ranks, budget, input.byte_count);
                 let mut buffered_rows = BufferedRows::new(input.row_count, &context);
+                let sorter = ChunkSorter::new(self, input, reader, &chunks, key_values, key_ranks, budget);
                 let batches = stream::iter(sorter.sort_chunks(chunks));
                 return Ok(batches.inspect_ok(move |batch| buffered_rows.complete_rows(batch.rows.num_rows())).boxed());
             }
-            input.batches = batches;
         }
         budget.try_resize(0);
-        let restore_batch =
-            move |batch: StoredBatch| self.restore_rows(batch.columns, &key_values, &UInt32Array::from(batch.key_ids));
+        let restore_batch = move |batch: StoredBatch| {
+            let (keys, columns) = reader.read_slices(&[(&batch, 0..batch.get_row_count())])?;
+            let columns = columns.iter().map(|column| column.slice_rows(0, batch.get_row_count()));
+            self.restore_rows(columns.collect::<Result<_>>()?, &key_values, &UInt32Array::from(keys.key_ids))
+        };
         let batches = stream::iter(input.batches).map(restore_batch).chain(remaining_batches).boxed();
         Ok(find_partition_starts(sort_externally(batches, sort.schema(), sort.expr(), None, &context).await?, keys))
     }
@@ -220,13 +231,14 @@ impl PartitionSort {
             false => key_ids.iter().for_each(|&key_id| input.key_row_counts[key_id as usize] += 1),
         }
 
-        let columns = self.stored_columns.iter().map(|&index| narrow_column(Arc::clone(batch.column(index))));
-        let rows = compact_batch(create_unnamed_batch(columns.collect(), row_count)?)?;
-        input.byte_count += get_slice_memory_size(&rows)? + (size_of::<u32>() + size_of::<i64>() + 1) * row_count;
-        let stored = StoredBatch::try_new(rows.into_parts().1, key_ids, self.order_columns.first().copied())?;
+        let columns: Vec<ArrayRef> = self.stored_columns.iter().map(|&index| Arc::clone(batch.column(index))).collect();
+        let encode_times = |&(index, options): &SortColumn| encode_sort_key(&columns[index], options);
+        let times = self.order_columns.first().map(encode_times).transpose()?.flatten();
         let first_sample = input.row_count.next_multiple_of(SAMPLE_INTERVAL) - input.row_count;
-        let sampled_rows = (first_sample..row_count).step_by(SAMPLE_INTERVAL);
-        input.samples.extend(sampled_rows.map(|row_index| (stored.key_ids[row_index], stored.times[row_index])));
+        let read_sample = |row_index: usize| (key_ids[row_index], times.as_ref().map_or(0, |times| times[row_index]));
+        input.samples.extend((first_sample..row_count).step_by(SAMPLE_INTERVAL).map(read_sample));
+        let stored = StoredBatch::new(&columns, &key_ids, times);
+        input.byte_count += stored.get_memory_size()? + SLICE_BYTES_PER_ROW * row_count;
         input.row_count += row_count;
         input.batches.push(stored);
         Ok(())
@@ -240,7 +252,7 @@ impl PartitionSort {
         key_ids: &UInt32Array,
     ) -> Result<RecordBatch> {
         let restore_column = |index: usize| match self.stored_columns.binary_search(&index) {
-            Ok(stored_index) => Ok(widen_column(&stored[stored_index], self.schema.field(index).data_type())),
+            Ok(stored_index) => Ok(Arc::clone(&stored[stored_index])),
             Err(_) => {
                 let key_index = self.partition_columns.iter().position(|column| column.0 == index);
                 Ok(take(key_values.column(key_index.expect("a column that is not stored is a key")), key_ids, None)?)

@@ -1,132 +1,208 @@
 //! The rows that the sort holds, in a form that is small and cheap to copy in short slices.
 
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, UInt8Array, UInt32Array, make_array,
-};
-use datafusion::arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, ScalarBuffer};
-use datafusion::arrow::compute::{concat, interleave, take_arrays};
-use datafusion::arrow::datatypes::{DECIMAL64_MAX_PRECISION, DataType, Decimal128Type, Int64Type, UInt8Type};
+use coldq_functions::map_vectorized;
+use datafusion::arrow::array::{Array, ArrayRef, UInt32Array};
+use datafusion::arrow::buffer::ScalarBuffer;
+use datafusion::arrow::compute::{concat, interleave, take};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 use itertools::Itertools;
 
-use super::SortColumn;
-use crate::time_encoding::encode_sort_key;
+use super::create_unnamed_batch;
+use super::integer_column::IntegerColumn;
+use super::packed_integers::PackedIntegers;
+use crate::batches::compact_column;
+use crate::get_slice_memory_size;
 
-const CACHE_LINE_BYTES: usize = 64;
 /// For shorter slices, creating an array of each costs more than gathering its rows.
 const MIN_CONCATENATED_SLICE_LENGTH: usize = 64;
-/// The lowest bit of each byte of a word.
-const LOW_BITS: u64 = 0x0101_0101_0101_0101;
+/// The key identifiers and the times precede the sequences of the columns.
+const KEY_SEQUENCE_COUNT: usize = 2;
+const SEQUENCES_PER_COLUMN: usize = 3;
 
 /// The stored columns of one input batch.
 pub(super) struct StoredBatch {
-    pub columns: Vec<ArrayRef>,
-    /// The bytes of each column that has a fixed width and no NULL.
-    value_bytes: Vec<Option<Buffer>>,
+    /// The key identifiers, the times, and the three sequences of each [`IntegerColumn`].
+    integers: PackedIntegers,
+    /// The columns that have no such encoding in this batch, with their indices. Their sequences are zeros.
+    arrays: Vec<(usize, ArrayRef)>,
+}
+
+/// The keys of consecutive stored rows.
+pub(super) struct RowKeys {
     pub key_ids: Vec<u32>,
     /// They never decrease in the order of the first order key. They are zero if its type has no such encoding.
-    pub times: ScalarBuffer<i64>,
+    pub times: Vec<i64>,
+}
+
+/// One column of consecutive stored rows.
+pub(super) enum UnpackedColumn {
+    Integers(IntegerColumn, DataType),
+    Array(ArrayRef),
+}
+
+/// Reads slices of some [`StoredBatch`]es.
+pub(super) struct SliceReader {
+    data_types: Vec<DataType>,
+    /// The ascending indices of the sequences to read. The others are zeros in all batches.
+    sequence_indices: Vec<usize>,
 }
 
 impl StoredBatch {
-    pub fn try_new(columns: Vec<ArrayRef>, key_ids: Vec<u32>, time_column: Option<SortColumn>) -> Result<Self> {
-        let times = time_column.map(|(index, options)| encode_sort_key(&columns[index], options)).transpose()?;
-        let get_bytes = |column: &ArrayRef| {
-            let width = column.data_type().primitive_width().filter(|_| column.null_count() == 0)?;
-            let data = column.to_data();
-            Some(data.buffers()[0].slice_with_length(data.offset() * width, data.len() * width))
-        };
-        Ok(Self {
-            value_bytes: columns.iter().map(get_bytes).collect(),
-            columns,
-            times: times.flatten().unwrap_or_else(|| vec![0; key_ids.len()].into()),
-            key_ids,
-        })
+    pub fn new(columns: &[ArrayRef], key_ids: &[u32], times: Option<ScalarBuffer<i64>>) -> Self {
+        let (mut sequences, mut arrays) = (vec![Some(map_vectorized(key_ids, i64::from).into()), times], Vec::new());
+        for (column_index, column) in columns.iter().enumerate() {
+            match IntegerColumn::encode_array(column) {
+                Some(column) => sequences.extend([Some(column.low_words), column.high_words, column.null_flags]),
+                None => {
+                    sequences.extend([const { None }; SEQUENCES_PER_COLUMN]);
+                    arrays.push((column_index, compact_column(Arc::clone(column))));
+                }
+            }
+        }
+        Self { integers: PackedIntegers::new(&sequences, key_ids.len()), arrays }
     }
 
-    pub fn take_rows(&self, row_indices: Vec<u32>, time_column: Option<SortColumn>) -> Result<Self> {
-        // The batch has left the cache, and reading it in sequence first is faster than missing on each gathered line.
-        for bytes in self.value_bytes.iter().flatten() {
-            black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all | byte));
+    pub fn get_row_count(&self) -> usize {
+        self.integers.get_row_count()
+    }
+
+    pub fn get_memory_size(&self) -> Result<usize> {
+        let arrays = self.arrays.iter().map(|(_, array)| Arc::clone(array)).collect();
+        let array_bytes = get_slice_memory_size(&create_unnamed_batch(arrays, self.get_row_count())?)?;
+        Ok(size_of::<Self>() + self.integers.get_memory_size() + array_bytes)
+    }
+
+    pub fn unpack_keys(&self) -> RowKeys {
+        let sequences = PackedIntegers::unpack_slices(&[(&self.integers, 0..self.get_row_count())], &[0, 1]);
+        RowKeys::from_sequences(&mut sequences.into_iter())
+    }
+
+    /// Moves row `row_indices[i]` to index `i`.
+    pub fn permute_rows(&mut self, row_indices: Vec<u32>) -> Result<()> {
+        self.integers.permute_rows(&row_indices);
+        let row_indices = UInt32Array::from(row_indices);
+        for (_, array) in &mut self.arrays {
+            *array = take(array, &row_indices, None)?;
         }
-        let key_ids = row_indices.iter().map(|&row_index| self.key_ids[row_index as usize]).collect();
-        Self::try_new(take_arrays(&self.columns, &UInt32Array::from(row_indices), None)?, key_ids, time_column)
+        Ok(())
+    }
+
+    fn find_array(&self, column_index: usize) -> Option<&ArrayRef> {
+        self.arrays.iter().find(|(index, _)| *index == column_index).map(|(_, array)| array)
     }
 }
 
-/// Concatenates one column of `slices`, which have `row_count` rows.
-pub(super) fn concatenate_column(
+impl RowKeys {
+    fn from_sequences(sequences: &mut impl Iterator<Item = Vec<i64>>) -> Self {
+        let (key_ids, times) = sequences.next_tuple().expect("the keys are always unpacked");
+        Self { key_ids: map_vectorized(&key_ids, |key_id| key_id as u32), times }
+    }
+}
+
+impl SliceReader {
+    /// `data_types` are those of the stored columns.
+    pub fn new(batches: &[StoredBatch], data_types: Vec<DataType>) -> Self {
+        let is_read = |&index: &usize| {
+            index.saturating_sub(KEY_SEQUENCE_COUNT).is_multiple_of(SEQUENCES_PER_COLUMN)
+                || batches.iter().any(|batch| !batch.integers.is_zero(index))
+        };
+        let sequence_indices =
+            (0..KEY_SEQUENCE_COUNT + SEQUENCES_PER_COLUMN * data_types.len()).filter(is_read).collect();
+        Self { data_types, sequence_indices }
+    }
+
+    /// Returns the bytes of the integers that are unpacked for each row.
+    pub fn get_row_bytes(&self) -> usize {
+        size_of::<i64>() * self.sequence_indices.len()
+    }
+
+    /// Concatenates `slices`, of which none is empty.
+    pub fn read_slices(&self, slices: &[(&StoredBatch, Range<usize>)]) -> Result<(RowKeys, Vec<UnpackedColumn>)> {
+        let packed_slices = slices.iter().map(|(batch, rows)| (&batch.integers, rows.clone())).collect_vec();
+        let mut sequences = PackedIntegers::unpack_slices(&packed_slices, &self.sequence_indices).into_iter();
+        let keys = RowKeys::from_sequences(&mut sequences);
+        let mut sequences = std::iter::zip(&self.sequence_indices[KEY_SEQUENCE_COUNT..], sequences).peekable();
+        let read_column = |(column_index, data_type): (usize, &DataType)| {
+            let first_index = KEY_SEQUENCE_COUNT + SEQUENCES_PER_COLUMN * column_index;
+            let [low_words, high_words, null_flags] = std::array::from_fn(|offset| {
+                sequences.next_if(|(index, _)| **index == first_index + offset).map(|(_, values)| values.into())
+            });
+            let low_words = low_words.expect("the low words are always unpacked");
+            let integers = IntegerColumn { low_words, high_words, null_flags };
+            Ok(match slices.iter().any(|(batch, _)| batch.find_array(column_index).is_some()) {
+                true => UnpackedColumn::Array(concatenate_column(slices, column_index, integers, data_type)?),
+                false => UnpackedColumn::Integers(integers, data_type.clone()),
+            })
+        };
+        Ok((keys, self.data_types.iter().enumerate().map(read_column).collect::<Result<_>>()?))
+    }
+}
+
+/// Concatenates one column of `slices`. `integers` has all their rows, and gives those of the batches without an array.
+fn concatenate_column(
     slices: &[(&StoredBatch, Range<usize>)],
     column_index: usize,
-    row_count: usize,
+    integers: IntegerColumn,
+    data_type: &DataType,
 ) -> Result<ArrayRef> {
-    let (first_batch, first_rows) = &slices[0];
-    if first_rows.len() == row_count {
-        return Ok(first_batch.columns[column_index].slice(first_rows.start, row_count));
+    let has_integers = slices.iter().any(|(batch, _)| batch.find_array(column_index).is_none());
+    let decoded = has_integers.then(|| integers.decode_array(data_type)).transpose()?;
+    let (mut parts, mut row_count) = (Vec::with_capacity(slices.len()), 0);
+    for (batch, rows) in slices {
+        parts.push(match batch.find_array(column_index) {
+            Some(array) => (array.as_ref(), rows.clone()),
+            None => (decoded.as_deref().expect("`has_integers` is true"), row_count..row_count + rows.len()),
+        });
+        row_count += rows.len();
     }
-    let data_type = first_batch.columns[column_index].data_type();
-    let buffers: Option<Vec<&Buffer>> =
-        slices.iter().map(|(batch, _)| batch.value_bytes[column_index].as_ref()).collect();
-    if let Some((buffers, width)) = buffers.zip(data_type.primitive_width()) {
-        let mut bytes = MutableBuffer::new(row_count * width);
-        for (buffer, (_, rows)) in std::iter::zip(buffers, slices) {
-            bytes.extend_from_slice(&buffer[rows.start * width..rows.end * width]);
-        }
-        return Ok(make_array(ArrayData::builder(data_type.clone()).len(row_count).add_buffer(bytes.into()).build()?));
-    }
-    let arrays = slices.iter().map(|(batch, _)| batch.columns[column_index].as_ref()).collect_vec();
     if row_count >= MIN_CONCATENATED_SLICE_LENGTH * slices.len() {
-        let parts =
-            std::iter::zip(&arrays, slices).map(|(array, (_, rows))| array.slice(rows.start, rows.len())).collect_vec();
-        return Ok(concat(&parts.iter().map(AsRef::as_ref).collect_vec())?);
+        let arrays = parts.iter().map(|(array, rows)| array.slice(rows.start, rows.len())).collect_vec();
+        return Ok(concat(&arrays.iter().map(AsRef::as_ref).collect_vec())?);
     }
     let mut locations = Vec::with_capacity(row_count);
-    for (slice_index, (_, rows)) in slices.iter().enumerate() {
-        locations.extend(rows.clone().map(|row_index| (slice_index, row_index)));
+    for (part_index, (_, rows)) in parts.iter().enumerate() {
+        locations.extend(rows.clone().map(|row_index| (part_index, row_index)));
     }
-    Ok(interleave(&arrays, &locations)?)
+    Ok(interleave(&parts.iter().map(|(array, _)| *array).collect_vec(), &locations)?)
 }
 
-/// Stores a decimal of up to 18 digits in half its bytes, and a boolean in a byte, which is faster to gather than a bit.
-pub(super) fn narrow_column(column: ArrayRef) -> ArrayRef {
-    match column.data_type() {
-        DataType::Decimal128(..=DECIMAL64_MAX_PRECISION, _) => {
-            Arc::new(column.as_primitive::<Decimal128Type>().unary::<_, Int64Type>(|value| value as i64))
+impl UnpackedColumn {
+    pub fn slice_rows(&self, offset: usize, row_count: usize) -> Result<ArrayRef> {
+        match self {
+            Self::Integers(column, data_type) => {
+                column.select_rows(|values| values.slice(offset, row_count)).decode_array(data_type)
+            }
+            Self::Array(array) => Ok(array.slice(offset, row_count)),
         }
-        DataType::Boolean => {
-            let booleans = column.as_boolean();
-            // The multiplication copies the eight bits to each byte, and the mask keeps a different one in each.
-            let expand_bits = |&bits: &u8| {
-                let masked = (u64::from(bits) * LOW_BITS) & 0x8040_2010_0804_0201;
-                ((masked + 0x7f * LOW_BITS) >> 7 & LOW_BITS).to_le()
-            };
-            let words: Vec<u64> =
-                booleans.values().sliced().iter().take(column.len().div_ceil(8)).map(expand_bits).collect();
-            Arc::new(UInt8Array::new(ScalarBuffer::new(words.into(), 0, column.len()), booleans.nulls().cloned()))
-        }
-        _ => column,
     }
-}
 
-/// Undoes [`narrow_column`] for a column of `data_type`.
-pub(super) fn widen_column(column: &ArrayRef, data_type: &DataType) -> ArrayRef {
-    match (column.as_primitive_opt::<Int64Type>(), data_type) {
-        (Some(values), DataType::Decimal128(..)) => {
-            Arc::new(values.unary::<_, Decimal128Type>(i128::from).with_data_type(data_type.clone()))
+    pub fn take_rows(&self, row_indices: &UInt32Array) -> Result<ArrayRef> {
+        let gather_values = |values: &ScalarBuffer<i64>| {
+            let values: &[i64] = values;
+            row_indices.values().iter().map(|&row_index| values[row_index as usize]).collect::<Vec<_>>().into()
+        };
+        match self {
+            Self::Integers(column, data_type) => column.select_rows(gather_values).decode_array(data_type),
+            Self::Array(array) => Ok(take(array, row_indices, None)?),
         }
-        (_, DataType::Boolean) => {
-            let (blocks, rest) = column.as_primitive::<UInt8Type>().values().as_chunks::<8>();
-            let last_block = std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
-            // The multiplication moves the low bit of each byte into the highest byte.
-            let pack_bits =
-                |&block: &[u8; 8]| (u64::from_le_bytes(block).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-            let bits: Vec<u8> = blocks.iter().chain([&last_block]).map(pack_bits).collect();
-            Arc::new(BooleanArray::new(BooleanBuffer::new(bits.into(), 0, column.len()), column.nulls().cloned()))
+    }
+
+    /// Returns the values of a `BIGINT` column without a NULL.
+    pub fn get_bigints(&self) -> Option<&[i64]> {
+        match self {
+            Self::Integers(IntegerColumn { low_words, null_flags: None, .. }, DataType::Int64) => Some(low_words),
+            _ => None,
         }
-        _ => Arc::clone(column),
+    }
+
+    pub fn has_nulls(&self) -> bool {
+        match self {
+            Self::Integers(column, _) => column.null_flags.as_ref().is_some_and(|flags| flags.contains(&1)),
+            Self::Array(array) => array.logical_null_count() > 0,
+        }
     }
 }

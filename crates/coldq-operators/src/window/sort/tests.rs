@@ -1,6 +1,6 @@
 //! Compares the partition sort with a stable comparison sort.
 
-use datafusion::arrow::array::{Float64Array, Int64Array};
+use datafusion::arrow::array::{Float64Array, Int64Array, StringViewArray};
 use datafusion::arrow::compute::{LexicographicalComparator, cast, concat_batches, take_record_batch};
 use datafusion::arrow::datatypes::TimeUnit;
 use datafusion::common::float_semantics::normalize_floats;
@@ -41,6 +41,11 @@ fn create_column(random: &mut StdRng, row_count: usize) -> ArrayRef {
     ];
     match random.random_range(0..6) {
         0 => Arc::new(integers.unary(|value| floats[value.rem_euclid(7) as usize])) as Arc<Float64Array>,
+        // A column with runs is packed in some batches, and has strings that are not inline in others.
+        1 => {
+            let create_string = |value: i64| "a".repeat(value.rem_euclid(16) as usize);
+            Arc::new(integers.iter().map(|value| value.map(create_string)).collect::<StringViewArray>())
+        }
         _ => cast(&integers, data_types.choose(random).unwrap()).unwrap(),
     }
 }
@@ -50,7 +55,7 @@ async fn rows_and_partition_starts_equal_those_of_a_stable_sort() -> Result<()> 
     for seed in 0..400 {
         let random = &mut StdRng::seed_from_u64(seed);
         let is_spilled = seed % 80 == 0;
-        let row_count = if is_spilled { 400_000 } else { *[0, 1, 50, 4000, 4000].choose(random).unwrap() };
+        let row_count = if is_spilled { 900_000 } else { *[0, 1, 50, 4000, 4000].choose(random).unwrap() };
         let (key_count, order_count) = *[(0, 1), (0, 2), (1, 0), (1, 1), (1, 3), (2, 2)].choose(random).unwrap();
         let mut columns = (0..key_count + order_count).map(|_| create_column(random, row_count)).collect_vec();
         let sort_columns =
