@@ -45,6 +45,14 @@ pub(crate) fn compute_key_offsets<'a>(key_ids: impl Iterator<Item = &'a u32>, ke
     key_offsets
 }
 
+/// Rows whose runs of one key are shorter than this on average have interleaved keys.
+const MINIMUM_RUN_LENGTH: usize = 16;
+
+pub(crate) fn has_interleaved_keys(key_ids: &[u32]) -> bool {
+    let run_count = 1 + key_ids.windows(2).filter(|pair| pair[0] != pair[1]).count();
+    run_count * MINIMUM_RUN_LENGTH > key_ids.len()
+}
+
 /// Up to this distance from its hint, a search steps through the values. Then its steps double.
 const LINEAR_SEARCH_LENGTH: usize = 8;
 

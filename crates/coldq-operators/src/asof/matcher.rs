@@ -6,12 +6,13 @@
 
 use std::ops::Range;
 
+use coldq_functions::prefetch_value;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::error::Result;
 
 use super::row_store::{RowReference, RowStore};
 use crate::time_encoding::EncodedTime;
-use crate::time_index::{TimeIndex, compute_key_offsets, search_from};
+use crate::time_index::{TimeIndex, compute_key_offsets, has_interleaved_keys, search_from};
 
 pub(super) const NO_MATCH: u32 = u32::MAX;
 
@@ -22,8 +23,8 @@ const PENDING_ROW_LIMIT: usize = 32 * 1024;
 const INTERLEAVED_ROW_LIMIT: usize = 256 * 1024;
 /// The slots of up to this many keys stay in the cache, so their rows are grouped as soon as other rows are compacted.
 const CACHED_KEY_COUNT: usize = 1024;
-/// A batch whose runs of one key are shorter than this on average has interleaved keys.
-const MINIMUM_RUN_LENGTH: usize = 16;
+/// The slots of this many keys are prefetched at once. With other work between them, few misses would overlap.
+const PREFETCHED_KEY_COUNT: usize = 64;
 /// A key with more slots than this does not fit in the cache, so its rows are offered in time order.
 const CACHED_SLOT_COUNT: u32 = 16 * 1024;
 const ORDER_SAMPLE_SIZE: usize = 16;
@@ -173,10 +174,9 @@ impl<T: EncodedTime> Matcher<T> {
             self.slots.push(Slot::new(T::get_maximum()));
         }
         let batch_index = self.store.get_batches().len() as u32;
-        let run_count = 1 + key_ids.windows(2).filter(|pair| pair[0] != pair[1]).count();
         self.store.push_batch(batch)?;
         let rows = RightRows { key_ids, times, priorities: self.store.compute_priorities(batch_index as usize) };
-        if run_count * MINIMUM_RUN_LENGTH > rows.key_ids.len() {
+        if has_interleaved_keys(&rows.key_ids) {
             self.interleaved_batches.push((batch_index, rows));
         } else {
             let mut start = 0;
@@ -209,26 +209,46 @@ impl<T: EncodedTime> Matcher<T> {
             return iterate_rows().flatten().for_each(|(&key_id, row)| self.offer_run(key_id, [row].into_iter()));
         }
         let mut offsets = compute_key_offsets(batches.iter().flat_map(|(_, rows)| &rows.key_ids), self.keys.len());
-        self.recent_key_count = offsets.windows(2).filter(|pair| pair[0] < pair[1]).count();
+        let recent_keys: Vec<u32> =
+            (0..).zip(offsets.windows(2)).filter(|(_, pair)| pair[0] < pair[1]).map(|(key_id, _)| key_id).collect();
+        self.recent_key_count = recent_keys.len();
         let mut grouped_rows = std::mem::take(&mut self.grouped_rows);
         grouped_rows.resize(offsets.pop().unwrap_or(0) as usize, (T::get_maximum(), 0, RowReference::NONE));
-        iterate_rows().flatten().for_each(|(&key_id, (time, priority, row))| {
-            if let Some(offset) = offsets.get_mut(key_id as usize) {
-                grouped_rows[*offset as usize] = (time.clone(), priority, row);
-                *offset += 1;
+        let (next_offsets, targets) = (&mut offsets[..], &mut grouped_rows[..]);
+        for rows in iterate_rows() {
+            for (&key_id, (time, priority, row)) in rows {
+                if let Some(offset) = next_offsets.get_mut(key_id as usize) {
+                    let target = &mut targets[*offset as usize];
+                    // Stores miss the cache one after the other, but prefetches overlap.
+                    prefetch_value(target);
+                    *target = (time.clone(), priority, row);
+                    *offset += 1;
+                }
             }
-        });
+        }
         let mut start = 0;
-        for (key_id, end) in (0..).zip(offsets) {
-            let rows = &mut grouped_rows[start..end as usize];
-            let key = self.keys[key_id as usize];
-            if key.last - key.first > CACHED_SLOT_COUNT && !is_roughly_monotonic(rows) {
-                rows.sort_by(|left, right| left.0.cmp(&right.0));
+        for key_ids in recent_keys.chunks(PREFETCHED_KEY_COUNT) {
+            self.prefetch_slots(key_ids);
+            for &key_id in key_ids {
+                let (key, end) = (self.keys[key_id as usize], offsets[key_id as usize] as usize);
+                let rows = &mut grouped_rows[start..end];
+                if key.last - key.first > CACHED_SLOT_COUNT && !is_roughly_monotonic(rows) {
+                    rows.sort_by(|left, right| left.0.cmp(&right.0));
+                }
+                self.offer_run(key_id, rows.iter().map(|(time, priority, row)| (time, *priority, *row)));
+                start = end;
             }
-            self.offer_run(key_id, rows.iter().map(|(time, priority, row)| (time, *priority, *row)));
-            start = end as usize;
         }
         self.grouped_rows = grouped_rows;
+    }
+
+    /// Starts to load the slots around the cursors of `key_ids`.
+    fn prefetch_slots(&self, key_ids: &[u32]) {
+        for offset in [-1, 1, 3] {
+            for key in key_ids.iter().map(|&key_id| &self.keys[key_id as usize]) {
+                prefetch_value(&self.slots[key.cursor.saturating_add_signed(offset).min(key.last) as usize]);
+            }
+        }
     }
 
     /// Offers rows with one key. Of consecutive rows in the interval of one slot, only the best reaches the slot.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
+use coldq_functions::prefetch_value;
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
@@ -11,11 +12,89 @@ use super::chunk::{JoinedChunk, LeftEntries};
 use super::matcher::{Matches, NO_MATCH};
 use super::ties::TieBreakers;
 use super::{AsofSpecification, Direction};
-use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
+use crate::key_interner::{KeyInterner, mask_null_rows};
 use crate::time_encoding::EncodedTime;
-use crate::time_index::{TimeIndex, search_from};
+use crate::time_index::{TimeIndex, has_interleaved_keys, search_from};
 
 const SLICE_ROW_COUNT: usize = 8192;
+/// The entries of up to this many rows are prefetched at once. With other work between them, few misses would overlap.
+const PREFETCHED_ROW_COUNT: usize = 256;
+
+/// A key's previous match, which is also that of the times `start_time..end_time`.
+#[derive(Clone)]
+struct RecentMatch<T> {
+    start_time: T,
+    end_time: T,
+    row_index: u32,
+    /// The index of the entry after the match.
+    next_entry: u32,
+}
+
+impl<T: EncodedTime> RecentMatch<T> {
+    #[inline(always)]
+    fn contains_time(&self, time: &T) -> bool {
+        (self.start_time <= *time) & (*time < self.end_time)
+    }
+
+    /// Returns the match of `time`. `self` belongs to `key_id`.
+    #[inline(always)]
+    fn find_match(&mut self, index: &TimeIndex<T>, key_id: usize, time: &T) -> u32 {
+        if !self.contains_time(time) {
+            let offset = index.key_offsets[key_id];
+            let entries = &index.entries[offset as usize..index.key_offsets[key_id + 1] as usize];
+            let count = search_from(entries, (self.next_entry - offset) as usize, |entry| entry.0 <= *time);
+            let (start_time, row_index) = entries[..count].last().map_or((time, NO_MATCH), |entry| (&entry.0, entry.1));
+            let end_time = entries.get(count).map_or_else(T::get_maximum, |entry| entry.0.clone());
+            *self = Self { start_time: start_time.clone(), end_time, row_index, next_entry: offset + count as u32 };
+        }
+        self.row_index
+    }
+}
+
+/// Appends the match of each row. `recent_matches` has an element for each key identifier but that of NULL.
+fn append_matches<T: EncodedTime>(
+    index: &TimeIndex<T>,
+    recent_matches: &mut [RecentMatch<T>],
+    (key_ids, times): (&[u32], &[T]),
+    matches: &mut Vec<u32>,
+) {
+    let start = matches.len();
+    matches.resize(start + key_ids.len(), NO_MATCH);
+    let find_match = |recent_matches: &mut [RecentMatch<T>], key_id: u32, time: &T| {
+        recent_matches
+            .get_mut(key_id as usize)
+            .map_or(NO_MATCH, |recent| recent.find_match(index, key_id as usize, time))
+    };
+    if !has_interleaved_keys(key_ids) {
+        for (row_match, &key_id, time) in itertools::izip!(&mut matches[start..], key_ids, times) {
+            *row_match = find_match(recent_matches, key_id, time);
+        }
+        return;
+    }
+    // Most rows repeat their key's previous match, and so need not wait for its entries.
+    let match_blocks = matches[start..].chunks_mut(PREFETCHED_ROW_COUNT);
+    for (matches, key_ids, times) in
+        itertools::izip!(match_blocks, key_ids.chunks(PREFETCHED_ROW_COUNT), times.chunks(PREFETCHED_ROW_COUNT))
+    {
+        key_ids.iter().filter_map(|&key_id| recent_matches.get(key_id as usize)).for_each(prefetch_value);
+        let (mut missed_rows, mut missed_count) = ([0; PREFETCHED_ROW_COUNT], 0);
+        for (row_index, (row_match, &key_id, time)) in itertools::izip!(&mut *matches, key_ids, times).enumerate() {
+            let Some(recent) = recent_matches.get(key_id as usize) else { continue };
+            (*row_match, missed_rows[missed_count]) = (recent.row_index, row_index);
+            missed_count += usize::from(!recent.contains_time(time));
+        }
+        for &row_index in &missed_rows[..missed_count] {
+            let key_id = key_ids[row_index] as usize;
+            let next_entry = recent_matches[key_id].next_entry as usize;
+            prefetch_value(&index.key_offsets[key_id]);
+            let entry_indices = [next_entry.wrapping_sub(1), next_entry + 2];
+            entry_indices.into_iter().filter_map(|entry_index| index.entries.get(entry_index)).for_each(prefetch_value);
+        }
+        for &row_index in &missed_rows[..missed_count] {
+            matches[row_index] = find_match(recent_matches, key_ids[row_index], &times[row_index]);
+        }
+    }
+}
 
 pub(super) struct RightIndex<T> {
     specification: Arc<AsofSpecification>,
@@ -24,8 +103,8 @@ pub(super) struct RightIndex<T> {
     interner: KeyInterner,
     /// The last of the entries with one key and time has the row that wins their tie.
     index: TimeIndex<T>,
-    /// For each probe and key, the number of the key's entries up to the previous match.
-    hints: Vec<Vec<u32>>,
+    /// By probe and key. Probes share a table if there would otherwise be more elements than rows.
+    recent_matches: Vec<Vec<RecentMatch<T>>>,
     reservation: Arc<MemoryReservation>,
 }
 
@@ -65,9 +144,17 @@ impl<T: EncodedTime> RightIndex<T> {
                 }
             }
         }
+        let create_empty_match = |&next_entry: &u32| RecentMatch {
+            start_time: T::get_maximum(),
+            end_time: T::get_maximum(),
+            row_index: NO_MATCH,
+            next_entry,
+        };
+        let empty_matches = index.key_offsets[..interner.get_key_count()].iter().map(create_empty_match).collect();
+        let table_count = (rows.num_rows() / interner.get_key_count().max(1)).min(specification.probes.len()).max(1);
         Ok(Self {
             output_columns: evaluate_expressions(&specification.right_outputs, &rows)?,
-            hints: vec![vec![0; interner.get_key_count()]; specification.probes.len()],
+            recent_matches: vec![empty_matches; table_count],
             specification,
             rows,
             interner,
@@ -86,22 +173,14 @@ impl<T: EncodedTime> RightIndex<T> {
     pub fn join_batch(&mut self, rows: RecordBatch, probe_filters: &[Expression]) -> Result<JoinedChunk> {
         let row_count = rows.num_rows();
         let find_keys = |keys: &[Expression], rows: &RecordBatch| self.interner.find_keys(keys, rows);
-        let mut entries = LeftEntries::<T>::with_capacity(row_count * self.hints.len());
+        let mut entries = LeftEntries::<T>::with_capacity(row_count * self.specification.probes.len());
         let batch = entries.append_batch(&self.specification, probe_filters, rows, find_keys)?;
-        let (mut matches, TimeIndex { key_offsets, entries: right_entries }) = (Vec::new(), &self.index);
-        for (probe_index, hints) in self.hints.iter_mut().enumerate() {
-            let find_match = |(&key_id, time): (&u32, &T)| {
-                if key_id == NULL_KEY_ID {
-                    return NO_MATCH;
-                }
-                let key_id = key_id as usize;
-                let candidates = &right_entries[key_offsets[key_id] as usize..key_offsets[key_id + 1] as usize];
-                let count = search_from(candidates, hints[key_id] as usize, |entry| entry.0 <= *time);
-                hints[key_id] = count as u32;
-                count.checked_sub(1).map_or(NO_MATCH, |last| candidates[last].1)
-            };
+        let mut matches = Vec::new();
+        for probe_index in 0..self.specification.probes.len() {
+            let table_index = probe_index % self.recent_matches.len();
             let range = probe_index * row_count..(probe_index + 1) * row_count;
-            matches.extend(std::iter::zip(&entries.key_ids[range.clone()], &entries.times[range]).map(find_match));
+            let rows = (&entries.key_ids[range.clone()], &entries.times[range]);
+            append_matches(&self.index, &mut self.recent_matches[table_index], rows, &mut matches);
         }
         Ok(JoinedChunk { left_batches: vec![batch], ..self.create_chunk(matches) })
     }

@@ -4,7 +4,9 @@
 //! hash select the preferred slot. The lowest `n` bits of a slot are the identifier plus one, or zero if it is empty, and
 //! the others are the remaining bits of the hash.
 
-use coldq_functions::{prefetch_indices, prefetch_value};
+use std::hint::select_unpredictable;
+
+use coldq_functions::prefetch_value;
 
 const MIN_SLOT_COUNT: usize = 1024;
 /// A collision is a second look-up, so a table below this many slots (512 KiB) is at most a quarter full.
@@ -71,18 +73,29 @@ impl Slots {
     }
 
     /// Writes for each of `hashes` the identifier that probably has it, from its first two slots, or else 0.
+    /// It writes `absent_id` instead if those slots prove that no identifier has the hash.
     #[inline(always)]
-    pub fn guess_ids(&self, hashes: impl Iterator<Item = u32>, ids: &mut [usize]) {
+    pub fn guess_ids(
+        &self,
+        hashes: impl Iterator<Item = u32>,
+        ids: &mut [usize],
+        absent_id: usize,
+        prefetch_key: impl Fn(usize),
+    ) {
         let (slots, index_bit_count, used_count) = (&self.slots[..], self.index_bit_count, self.used_count as u32);
         let mask = slots.len().checked_sub(1).expect("there are slots");
-        std::iter::zip(&mut *ids, hashes).for_each(|(bits, hash)| *bits = (hash as usize) << index_bit_count);
-        prefetch_indices(slots, ids.iter().map(|bits| bits >> 32));
+        for (bits, hash) in std::iter::zip(&mut *ids, hashes) {
+            *bits = (hash as usize) << index_bit_count;
+            prefetch_value(&slots[*bits >> 32 & mask]);
+        }
         for id in ids {
             let (slot_index, tag) = (*id >> 32, *id as u32);
             // A slot with another tag gives a difference above every identifier, and so does an empty one.
-            let get_difference = |slot_index: usize| slots[slot_index & mask].wrapping_sub(tag | 1);
-            let difference = get_difference(slot_index).min(get_difference(slot_index + 1));
-            *id = std::hint::select_unpredictable(difference < used_count, difference, 0) as usize;
+            let [first_slot, second_slot] = [slot_index, slot_index + 1].map(|slot_index| slots[slot_index & mask]);
+            let difference = first_slot.wrapping_sub(tag | 1).min(second_slot.wrapping_sub(tag | 1));
+            let other_id = select_unpredictable(first_slot.min(second_slot) == 0, absent_id, 0);
+            *id = select_unpredictable(difference < used_count, difference as usize, other_id);
+            prefetch_key(*id);
         }
     }
 

@@ -1,6 +1,6 @@
 //! A hash table from keys of a few words to consecutive identifiers.
 
-use coldq_functions::prefetch_indices;
+use coldq_functions::prefetch_value;
 
 use super::slots::Slots;
 
@@ -9,6 +9,8 @@ pub(crate) const MISSING_KEY_ID: usize = usize::MAX;
 pub(super) const MAX_WORD_COUNT: usize = 8;
 /// Runs are searched in blocks of this many rows, without a branch for each row.
 const BLOCK_ROW_COUNT: usize = 16;
+/// The slots and keys that are prefetched for this many rows stay in the first-level cache.
+const GUESSED_ROW_COUNT: usize = 128;
 const CACHE_ENTRY_COUNT: usize = 4096;
 const MAX_INITIAL_MISS_COUNT: usize = 96;
 const CACHE_RETRY_CALL_COUNT: u32 = 8;
@@ -132,8 +134,8 @@ impl WordTable {
         }
         let mut missed_rows = std::mem::take(&mut self.missed_rows);
         missed_rows.clear();
-        match self.expects_hits {
-            true => self.guess_ids(rows, key_ids, &mut missed_rows),
+        match self.expects_hits || !SHOULD_INSERT && self.key_count > 0 {
+            true => self.guess_ids::<WORD_COUNT, SHOULD_INSERT>(rows, key_ids, &mut missed_rows),
             false => missed_rows.extend(0..row_count as u32),
         }
         let hashes: Vec<u32> = missed_rows.iter().map(|&index| hash_key(&rows.get_key(index as usize))).collect();
@@ -197,24 +199,32 @@ impl WordTable {
         row_index == key_ids.len()
     }
 
-    /// Resolves most rows whose keys are in the table, and appends the others to `missed_rows`. In each pass the rows are
+    /// Resolves most rows that need no insertion, and appends the others to `missed_rows`. In each pass the rows are
     /// independent and no branch depends on the data, so a collision costs no misprediction and cache misses overlap.
     #[inline(never)]
-    fn guess_ids<const WORD_COUNT: usize>(
+    fn guess_ids<const WORD_COUNT: usize, const SHOULD_INSERT: bool>(
         &self,
         rows: KeyRows<WORD_COUNT>,
         key_ids: &mut [usize],
         missed_rows: &mut Vec<u32>,
     ) {
-        let (rows, keys) = (KeyRows::new(rows.0, key_ids.len()), self.keys.as_chunks::<WORD_COUNT>().0);
-        self.slots.guess_ids((0..key_ids.len()).map(|row_index| hash_key(&rows.get_key(row_index))), key_ids);
-        prefetch_indices(keys, key_ids.iter().copied());
-        for start in (0..key_ids.len()).step_by(64) {
-            let mut missed_bits = 0_u64;
-            for row_index in (start..key_ids.len().min(start + 64)).rev() {
-                let is_hit = are_equal(&rows.get_key(row_index), &keys[key_ids[row_index]]);
-                missed_bits = 2 * missed_bits + u64::from(!is_hit);
+        let keys = self.keys.as_chunks::<WORD_COUNT>().0;
+        let last_id = keys.len().checked_sub(1).expect("the table has a key");
+        let absent_id = if SHOULD_INSERT { 0 } else { MISSING_KEY_ID };
+        for (start, key_ids) in (0..).step_by(GUESSED_ROW_COUNT).zip(key_ids.chunks_mut(GUESSED_ROW_COUNT)) {
+            let rows = KeyRows::new(rows.0.map(|column| &column[start..]), key_ids.len());
+            let hashes = (0..key_ids.len()).map(|row_index| hash_key(&rows.get_key(row_index)));
+            self.slots.guess_ids(hashes, key_ids, absent_id, |key_id| prefetch_value(&keys[key_id.min(last_id)]));
+            let mut are_missed = [0; GUESSED_ROW_COUNT];
+            for (row_index, (is_missed, &key_id)) in std::iter::zip(&mut are_missed, &*key_ids).enumerate() {
+                let is_hit = are_equal(&rows.get_key(row_index), &keys[key_id.min(last_id)]);
+                *is_missed = u8::from(!is_hit & (SHOULD_INSERT || key_id != MISSING_KEY_ID));
             }
+            let pack_flags = |bits: u128, flags: &[u8; 8]| {
+                // The product has the low bit of each of the 8 bytes in its top byte.
+                bits << 8 | u128::from(u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56)
+            };
+            let mut missed_bits = are_missed.as_chunks().0.iter().rfold(0, pack_flags);
             while missed_bits != 0 {
                 missed_rows.push(start as u32 + missed_bits.trailing_zeros());
                 missed_bits &= missed_bits - 1;
