@@ -46,7 +46,9 @@ impl Distributor {
 
         let partitioner = if lister.has_fixed_tasks() { Partitioner::Column(1) } else { Partitioner::Range(1) };
         let mut lister_inputs = read_domains()?;
-        lister_inputs[domains.len() - 1] = Arc::clone(&last_domain.fragment.plan);
+        // The domain's stage may have filtered scans too, whose connection replaces its plans.
+        let domain_outputs = &self.stages.drafts[last_domain.stage_index as usize].outputs;
+        lister_inputs[domains.len() - 1] = Arc::clone(&domain_outputs[last_domain.output_index as usize].plan);
         let splits =
             Fragment::new(lister.into_plan(lister_inputs)?, 1, scan.get_splits().len().max(task_count as usize) as f64);
         let splits = Fragment { stage_index: Some(last_domain.stage_index), ..splits };
