@@ -13,7 +13,10 @@ pub fn sort_by_group<T: Clone + Default>(
     let mut sorted = vec![T::default(); groups.len()];
     for (&group, value) in std::iter::zip(groups, values) {
         let offset = &mut offsets[group as usize];
-        sorted[*offset as usize] = value;
+        let target = &mut sorted[*offset as usize];
+        // Stores miss the cache one after the other, but prefetches overlap.
+        crate::prefetch_value(target);
+        *target = value;
         *offset += 1;
     }
     (sorted, lengths)

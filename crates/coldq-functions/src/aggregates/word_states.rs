@@ -264,25 +264,36 @@ fn flip_negative_double(bits: i64) -> i64 {
 }
 
 impl<const IS_MAX: bool> Extremes<IS_MAX> {
-    fn add_values<T: Copy>(&mut self, values: &[T], rows: GroupedRows, convert: impl Fn(T) -> i64) {
+    /// If `has_new_groups`, many rows are new extremes, so a branch on that would be mispredicted. Otherwise few are,
+    /// and a store for each row would delay the next row of its group.
+    fn add_values<T: Copy>(
+        &mut self,
+        values: &[T],
+        rows: GroupedRows,
+        has_new_groups: bool,
+        convert: impl Fn(T) -> i64,
+    ) {
         let select = |best: i64, value: T| if IS_MAX { best.max(convert(value)) } else { best.min(convert(value)) };
-        rows.visit_values(
-            values,
-            &mut self.0[..],
-            // New extremes are rare, and a store for each row would delay the next row of its group.
-            |words, group, value| {
-                let word = convert(value);
-                if if IS_MAX { word > words[group] } else { word < words[group] } {
-                    words[group] = word;
-                }
-            },
-            |words, group, values| words[group] = values.iter().copied().fold(words[group], select),
-        );
+        let add_run = |words: &mut [i64], group: usize, values: &[T]| {
+            words[group] = values.iter().copied().fold(words[group], select)
+        };
+        if has_new_groups {
+            let add_value = |words: &mut [i64], group: usize, value| words[group] = select(words[group], value);
+            return rows.visit_values(values, &mut self.0[..], add_value, add_run);
+        }
+        let add_value = |words: &mut [i64], group: usize, value| {
+            let word = convert(value);
+            if if IS_MAX { word > words[group] } else { word < words[group] } {
+                words[group] = word;
+            }
+        };
+        rows.visit_values(values, &mut self.0[..], add_value, add_run);
     }
 }
 
 impl<const IS_MAX: bool> WordStates for Extremes<IS_MAX> {
     fn add_rows(&mut self, values: &ArrayRef, rows: GroupedRows, group_count: usize) -> Result<()> {
+        let has_new_groups = group_count > self.0.len() + rows.groups.len() / 64;
         self.0.resize(group_count, if IS_MAX { i64::MIN } else { i64::MAX });
         prefetch_states(&self.0, rows.groups);
         let integers = match values.data_type().primitive_width() {
@@ -291,10 +302,16 @@ impl<const IS_MAX: bool> WordStates for Extremes<IS_MAX> {
             _ => Arc::clone(values),
         };
         match (values.data_type(), integers.data_type()) {
-            (DataType::Float64, _) => self.add_values(get_values::<Int64Type>(&integers), rows, flip_negative_double),
-            (_, DataType::Int32) => self.add_values(get_values::<Int32Type>(&integers), rows, i64::from),
-            (_, DataType::Int64) => self.add_values(get_values::<Int64Type>(&integers), rows, |value| value),
-            _ => self.add_values(get_values::<Decimal128Type>(&integers), rows, |value| value as i64),
+            (DataType::Float64, _) => {
+                self.add_values(get_values::<Int64Type>(&integers), rows, has_new_groups, flip_negative_double)
+            }
+            (_, DataType::Int32) => {
+                self.add_values(get_values::<Int32Type>(&integers), rows, has_new_groups, i64::from)
+            }
+            (_, DataType::Int64) => {
+                self.add_values(get_values::<Int64Type>(&integers), rows, has_new_groups, |value| value)
+            }
+            _ => self.add_values(get_values::<Decimal128Type>(&integers), rows, has_new_groups, |value| value as i64),
         }
         Ok(())
     }

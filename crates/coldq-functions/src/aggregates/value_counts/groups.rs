@@ -17,6 +17,8 @@ use crate::sort_by_group;
 /// With at most this many groups, rows go directly to their sets.
 const MAX_DIRECT_GROUP_COUNT: usize = 256;
 const MAX_PENDING_BYTES: usize = 2 << 20;
+/// The sets of this many groups are prefetched at once. With other work between them, few misses would overlap.
+const PREFETCHED_GROUP_COUNT: usize = 64;
 /// A shorter run of one of many groups is added like rows.
 const MIN_DIRECT_RUN_LENGTH: usize = 32;
 
@@ -90,9 +92,14 @@ impl<K: Key> Multisets<K> {
 
     fn flush_pending_keys(&mut self) {
         let ((keys, lengths), mut offset) = (self.take_pending_keys(), 0);
-        for (group, length) in lengths.into_iter().enumerate().filter(|&(_, length)| length > 0) {
-            self.update_set(group, |set| set.extend_keys(&keys[offset..offset + length]));
-            offset += length;
+        for (first_group, lengths) in (0..).step_by(PREFETCHED_GROUP_COUNT).zip(lengths.chunks(PREFETCHED_GROUP_COUNT))
+        {
+            let groups = (first_group..).zip(lengths).filter(|&(_, &length)| length > 0);
+            groups.clone().for_each(|(group, &length)| self.sets[group].prefetch_capacity(length));
+            for (group, &length) in groups {
+                self.update_set(group, |set| set.extend_keys(&keys[offset..offset + length]));
+                offset += length;
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::count_table::CountTable;
 use super::keys::Key;
+use crate::prefetch_value;
 
 /// Values are counted a block at a time, while the group's table is in the cache.
 const BLOCK_LENGTH: usize = 256;
@@ -88,6 +89,17 @@ impl<K: Key> Multiset<K> {
             self.tail.push(key.clone());
         }
         has_capacity
+    }
+
+    /// Starts to load the memory that [`Self::extend_keys`] first uses for `key_count` keys.
+    #[inline(always)]
+    pub fn prefetch_capacity(&mut self, key_count: usize) {
+        let slots = self.tail.spare_capacity_mut();
+        [0, key_count.min(slots.len()).wrapping_sub(1)]
+            .into_iter()
+            .filter_map(|index| slots.get(index))
+            .for_each(prefetch_value);
+        self.rest.as_deref().into_iter().for_each(prefetch_value);
     }
 
     pub fn extend_keys(&mut self, mut keys: &[K]) {
