@@ -76,6 +76,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Quantiles and distinct counts of large groups](quantiles-and-distinct-counts.md)
 - [Scalar kernels](scalar-kernels.md)
 - [CPU time of aggregates, joins and kernels](operator-cpu-time.md)
+- [Cache misses of workers at 26,000 symbols](cache-misses.md)
 - [Memory outside the operators' pool](memory-outside-the-pool.md)
 - [Statements that still exceed a worker](remaining-resource-limits.md)
 
