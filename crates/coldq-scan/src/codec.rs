@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::definition::{ConjunctSet, ScanDefinition, create_schema};
 use crate::exec::{Distribution, NODE_NAME};
 use crate::pruning::prune_by_later_conjuncts;
-use crate::read::{RateFractions, RequestBudget, divide_request_rates};
+use crate::read::{FetchOffers, RateFractions, RequestBudget, divide_request_rates};
 use crate::split::RowGroupLocation;
 use crate::split::select_piece;
 use crate::top_rows::EncodedKey;
@@ -237,6 +237,9 @@ impl NodeCodec for TableScanCodec {
             definition.top_rows = Some(TopRows { key, count });
         }
         let splits = select_piece(decode_splits(assignment.files), piece);
+        if let Some(task_scans) = context.task_context.session_config().get_extension() {
+            definition.fetch_offers = FetchOffers::register_scan(task_scans, &definition.bucket, &splits);
+        }
         let (store, counters) = (Arc::clone(&environment.store), Arc::clone(&environment.scan_counters));
         Ok(Arc::new(TableScanExec::create_for_task(definition, splits, store, counters).with_cursor(cursor)))
     }

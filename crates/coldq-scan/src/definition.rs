@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::TopRows;
 use crate::join_keys::JoinKeyIndex;
-use crate::read::RequestBudget;
+use crate::read::{FetchOffers, RequestBudget};
 
 pub(crate) fn create_schema<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {
     let create_field = |column: &TableColumn| Field::new(&column.name, column.data_type.clone(), true);
@@ -83,6 +83,9 @@ pub(crate) struct ScanDefinition {
     /// The codec sets it for each task.
     #[serde(skip)]
     pub request_budget: Arc<RequestBudget>,
+    /// The codec sets it for each task.
+    #[serde(skip)]
+    pub fetch_offers: Arc<FetchOffers>,
     /// The names of the columns by which the files probably ascend.
     pub sort_hint: Vec<String>,
 }

@@ -39,7 +39,7 @@ pub use join_filter::{
 pub use join_keys::JoinKeys;
 pub use provider::{DeferManifestReads, ParquetTable, open_tables};
 pub use pruning::is_nondecreasing;
-pub use read::RowGroupSummary;
+pub use read::{RowGroupSummary, TaskScans};
 pub use runtime_filter::RuntimeFilter;
 pub use sort_advice::SortAdvice;
 pub use split::{ScanFile, Split, divide_splits};

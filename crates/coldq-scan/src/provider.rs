@@ -171,6 +171,7 @@ impl TableProvider for ParquetTable {
             only_readers: None,
             limit,
             request_budget: Arc::default(),
+            fetch_offers: Arc::default(),
             sort_hint: self.record.sort_hint.iter().map(|&index| self.columns[index].name.clone()).collect(),
         };
         self.record.check_columns(&self.name, &definition.columns).map_err(crate::convert_error)?;

@@ -70,6 +70,7 @@ impl PlanExecutor {
         let work = Arc::new(WorkCounter::default());
         let config = SessionConfig::new()
             .with_extension(Arc::clone(&work))
+            .with_extension(Arc::new(coldq_scan::TaskScans::default()))
             .with_spill_compression(SpillCompression::Lz4Frame)
             .with_extension(Arc::clone(&self.disk));
         let context = coldq_functions::create_task_context(config, Arc::clone(&self.runtime), &program.time_zone);

@@ -61,6 +61,17 @@ impl FetchedRanges {
         self.parts.iter().map(|(_, bytes)| bytes.len() as u64).sum()
     }
 
+    /// Adds the bytes that `other` has of `ranges`, which are sorted, and disjoint from each other and from the present parts.
+    pub fn add_ranges(&mut self, other: &Self, ranges: &[Range<u64>]) {
+        for (offset, bytes) in &other.parts {
+            let slice_part = |part: Range<u64>| {
+                (part.start, bytes.slice((part.start - offset) as usize..(part.end - offset) as usize))
+            };
+            self.parts.extend(clip_ranges(ranges, *offset..offset + bytes.len() as u64).map(slice_part));
+        }
+        self.parts.sort_by_key(|(offset, _)| *offset);
+    }
+
     /// Returns the bytes from `offset` to the end of the response that holds it.
     pub fn get_contiguous_bytes(&self, offset: u64) -> Option<Bytes> {
         let (start, bytes) = self.parts[..self.parts.partition_point(|(start, _)| *start <= offset)].last()?;

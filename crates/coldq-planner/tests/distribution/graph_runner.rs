@@ -73,6 +73,7 @@ impl MemoryIo {
 #[derive(Debug, Default)]
 pub struct RowCounts {
     pub scanned: u64,
+    pub scanned_bytes: u64,
     /// The rows that all stages but the result stage have written.
     pub exchanged: u64,
     /// Of the stages of the graph, as they ran.
@@ -112,8 +113,9 @@ pub async fn run_graph(
                         stage_index: finished_stages.len(),
                         task_index: stage.get_range_index(task_index),
                     };
-                    counts.scanned +=
-                        RUNNING_TASK.scope(task, executor.execute_task(request, io.clone())).await?.rows_scanned;
+                    let metrics = RUNNING_TASK.scope(task, executor.execute_task(request, io.clone())).await?;
+                    counts.scanned += metrics.rows_scanned;
+                    counts.scanned_bytes += metrics.bytes_scanned;
                 }
                 commits.push(io.finish_outputs());
             }

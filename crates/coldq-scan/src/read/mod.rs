@@ -12,6 +12,7 @@ mod progress;
 mod request_budget;
 mod row_group;
 mod row_size;
+mod shared_fetches;
 mod summaries;
 mod window;
 
@@ -43,6 +44,9 @@ use self::prefetch::{FetchedRowGroup, Prefetcher};
 use self::progress::ScanProgress;
 pub(crate) use self::request_budget::{RateFractions, RequestBudget, divide_request_rates, get_prefix};
 use self::row_group::RowGroupReader;
+use self::shared_fetches::Fetch;
+pub(crate) use self::shared_fetches::FetchOffers;
+pub use self::shared_fetches::TaskScans;
 pub use self::summaries::RowGroupSummary;
 pub(crate) use self::summaries::summarize_row_groups;
 use crate::definition::ScanDefinition;
@@ -104,24 +108,17 @@ impl ReadContext {
     }
 
     fn create_reader<'a>(&'a self, file: &'a OpenFile) -> ObjectReader<'a> {
-        let (location, etag, size) = (&file.location, &file.file.etag, file.file.size);
-        ObjectReader { store: self.store.as_ref(), location, etag, size, rate_share: Some(&file.rate_share) }
+        file.create_reader(self.store.as_ref())
     }
 
     async fn fetch_ranges(&self, file: &OpenFile, requests: Vec<Range<u64>>) -> Result<FetchedRanges> {
-        self.fetch_needed_ranges(file, &requests, &requests).await
+        file.fetch_needed_ranges(self.store.as_ref(), &self.counters, &requests, &requests).await
     }
 
-    async fn fetch_needed_ranges(
-        &self,
-        file: &OpenFile,
-        requests: &[Range<u64>],
-        needed_ranges: &[Range<u64>],
-    ) -> Result<FetchedRanges> {
-        let fetched =
-            self.create_reader(file).fetch_needed_ranges(requests, needed_ranges).await.map_err(convert_error)?;
-        self.counters.bytes_scanned.fetch_add(request_budget::count_bytes(requests), Ordering::Relaxed);
-        Ok(fetched)
+    /// The result does not own the context.
+    fn create_fetch(&self, file: Arc<OpenFile>, requests: Vec<Range<u64>>, needed_ranges: Vec<Range<u64>>) -> Fetch {
+        let (store, counters) = (Arc::clone(&self.store), Arc::clone(&self.counters));
+        async move { file.fetch_needed_ranges(store.as_ref(), &counters, &requests, &needed_ranges).await }.boxed()
     }
 
     async fn read_footer(&self, file: &OpenFile) -> Result<(FileIndex, ParquetMetaData)> {
@@ -146,6 +143,24 @@ struct OpenFile {
 }
 
 impl OpenFile {
+    fn create_reader<'a>(&'a self, store: &'a dyn ObjectStore) -> ObjectReader<'a> {
+        let (location, etag, size) = (&self.location, &self.file.etag, self.file.size);
+        ObjectReader { store, location, etag, size, rate_share: Some(&self.rate_share) }
+    }
+
+    async fn fetch_needed_ranges(
+        &self,
+        store: &dyn ObjectStore,
+        counters: &ScanCounters,
+        requests: &[Range<u64>],
+        needed_ranges: &[Range<u64>],
+    ) -> Result<FetchedRanges> {
+        let fetched =
+            self.create_reader(store).fetch_needed_ranges(requests, needed_ranges).await.map_err(convert_error)?;
+        counters.bytes_scanned.fetch_add(request_budget::count_bytes(requests), Ordering::Relaxed);
+        Ok(fetched)
+    }
+
     fn compute_request_worth(&self) -> u64 {
         request_budget::compute_request_worth(&self.rate_share, self.file.storage_class)
     }

@@ -13,7 +13,7 @@ use coldq_catalog::{FetchedRanges, RangePolicy, merge_ranges};
 use datafusion::error::Result;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Fuse, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::time::Instant;
 
 use super::file_plan::{RowGroupPlan, plan_file};
@@ -39,14 +39,16 @@ const MAX_BACKLOG_SECONDS: f64 = 0.3;
 const MAX_MATCH_SAMPLE_COUNT: f64 = 32.0;
 /// Fetching the filter's columns first takes a second round trip, so it must cut the bytes to this fraction.
 const MAX_FILTER_FIRST_FRACTION: f64 = 0.85;
+/// Fetches are offered to the task's other scans only while less than this fraction of the read-ahead limit is in use.
+const MAX_OFFERING_FRACTION: f64 = 0.75;
 
 static PROCESS_BUFFERED_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// A unit's share of `PROCESS_BUFFERED_BYTES`.
-struct BufferReservation(u64);
+/// The share of a unit, or of an offer to other scans, in `PROCESS_BUFFERED_BYTES`.
+pub(super) struct BufferReservation(u64);
 
 impl BufferReservation {
-    fn new(byte_count: u64) -> Self {
+    pub fn new(byte_count: u64) -> Self {
         PROCESS_BUFFERED_BYTES.fetch_add(byte_count, Ordering::Relaxed);
         Self(byte_count)
     }
@@ -279,24 +281,30 @@ impl Prefetcher {
     }
 
     fn start_unit(&mut self, unit: FetchUnit, ranges: Vec<Range<u64>>) {
-        let ranges = merge_ranges(ranges, ADJACENT_RANGES);
+        let (definition, file) = (&self.context.definition, &unit.file);
+        let (offers, ranges) = definition.fetch_offers.accept_offers(
+            &definition.bucket,
+            &file.file,
+            merge_ranges(ranges, ADJACENT_RANGES),
+        );
         let requests = unit.limits.plan_requests(&ranges);
-        let (context, request_count, byte_count) = (Arc::clone(&self.context), requests.len(), count_bytes(&requests));
-        let arrival_time = estimate_arrival_time(&unit.file.rate_share, request_count, byte_count);
-        let started = StartedUnit {
-            unit,
-            request_count,
-            needed_bytes: count_bytes(&ranges),
-            arrival_time,
-            reservation: BufferReservation::new(byte_count),
-        };
+        let (request_count, requested_bytes) = (requests.len(), count_bytes(&requests));
+        let arrival_time = estimate_arrival_time(&file.rate_share, request_count, requested_bytes);
+        let mut fetch = self.context.create_fetch(Arc::clone(file), requests, ranges.clone());
+        let rows = unit.plans.iter().map(|plan| plan.first_row..plan.first_row + plan.row_count as u64);
+        if let Some(rows) = rows.reduce(|first, next| first.start.min(next.start)..first.end.max(next.end))
+            && ((PROCESS_BUFFERED_BYTES.load(Ordering::Relaxed) + 2 * requested_bytes) as f64)
+                < MAX_OFFERING_FRACTION * self.context.max_buffered_bytes as f64
+        {
+            fetch = definition.fetch_offers.offer_fetch(&definition.bucket, &file.file, rows, &ranges, fetch);
+        }
+        let (needed_bytes, byte_count) =
+            (count_bytes(&ranges) + offers.count_bytes(), requested_bytes + offers.count_bytes());
+        let reservation = BufferReservation::new(byte_count);
+        let started = StartedUnit { unit, request_count, needed_bytes, arrival_time, reservation };
         self.started_bytes += byte_count;
-        self.in_flight_request_count += started.request_count;
-        let fetch = async move {
-            let bytes = context.fetch_needed_ranges(&started.unit.file, &requests, &ranges).await?;
-            Ok((started, bytes))
-        };
-        self.in_flight.push(fetch.boxed());
+        self.in_flight_request_count += request_count;
+        self.in_flight.push(offers.complete_fetch(fetch).map_ok(|bytes| (started, bytes)).boxed());
     }
 
     fn receive_unit(&mut self, started: StartedUnit, bytes: Arc<FetchedRanges>) {
@@ -316,5 +324,11 @@ impl Prefetcher {
         });
         let ranges = unit.plans.iter().flat_map(|plan| plan.list_byte_ranges(&self.context)).collect();
         self.start_unit(unit, ranges);
+    }
+}
+
+impl Drop for Prefetcher {
+    fn drop(&mut self) {
+        self.context.definition.fetch_offers.end_scan();
     }
 }
