@@ -63,6 +63,7 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<cells::CopyToTasks>::INSTANCE,
     OperatorCodec::<cells::DivideCells>::INSTANCE,
     OperatorCodec::<cells::RouteToCells>::INSTANCE,
+    OperatorCodec::<cells::RouteIntervalsToCells>::INSTANCE,
     OperatorCodec::<cells::SelectCell>::INSTANCE,
     OperatorCodec::<hash_aggregate::CountDisjointSets>::INSTANCE,
     OperatorCodec::<hash_aggregate::CountSets>::INSTANCE,

@@ -30,6 +30,7 @@ pub(crate) use codec::{AsofJoinCodec, AsofSideOutputCodec};
 pub use exec::{AsofJoinExec, JoinMode};
 pub use history::{DictionaryProbe, HistoryScan};
 pub use reader::{INDEX_BYTES_PER_LOCAL_PROBE, INDEX_BYTES_PER_PROBE};
+pub use right_index::INDEX_BYTES_PER_RIGHT_ROW;
 pub use shared_scan::ShareRightScan;
 pub use side_output::{AsofSideOutputExec, SideOutput};
 pub use specification::{AsofSpecification, Deferral, Direction, OutputColumn, Probe};

@@ -30,7 +30,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::chunk::JoinedChunk;
 use super::exec::ChunkStream;
 use super::joiner::ChunkJoiner;
-use super::right_index::RightIndex;
+use super::right_index::{INDEX_BYTES_PER_RIGHT_ROW, RightIndex};
 use super::{AsofSpecification, ShareRightScan};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{compact_batch, concatenate_batches, split_into_batches};
@@ -278,11 +278,10 @@ impl ChunkReader {
     async fn index_right_rows<T: EncodedTime>(&mut self) -> Result<Option<RightIndex<T>>> {
         let (right, context) = (Arc::clone(&self.inputs.right), Arc::clone(&self.inputs.context));
         let row_count = right.downcast_ref::<TableScanExec>().and_then(TableScanExec::get_exact_output_row_count);
-        if row_count.is_some_and(|count| count > get_memory_share(&context, 2 * RightIndex::<T>::BYTES_PER_ROW) as u64)
-        {
+        if row_count.is_some_and(|count| count > get_memory_share(&context, 2 * INDEX_BYTES_PER_RIGHT_ROW) as u64) {
             return Ok(None);
         }
-        match buffer_input(&right, RightIndex::<T>::BYTES_PER_ROW, &context).await? {
+        match buffer_input(&right, INDEX_BYTES_PER_RIGHT_ROW, &context).await? {
             BufferedInput::Complete(batches, budget) => {
                 let (specification, rows) =
                     (Arc::clone(&self.inputs.specification), concatenate_batches(right.schema(), batches)?);

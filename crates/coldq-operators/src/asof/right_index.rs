@@ -16,6 +16,8 @@ use crate::key_interner::{KeyInterner, mask_null_rows};
 use crate::time_encoding::EncodedTime;
 use crate::time_index::{TimeIndex, has_interleaved_keys, search_from};
 
+/// The peak bytes for each row while the index is built, if few rows have a new key.
+pub const INDEX_BYTES_PER_RIGHT_ROW: usize = 48;
 const SLICE_ROW_COUNT: usize = 8192;
 /// The entries of up to this many rows are prefetched at once. With other work between them, few misses would overlap.
 const PREFETCHED_ROW_COUNT: usize = 256;
@@ -109,9 +111,6 @@ pub(super) struct RightIndex<T> {
 }
 
 impl<T: EncodedTime> RightIndex<T> {
-    /// The peak bytes for each row while the index is built, if few rows have a new key.
-    pub const BYTES_PER_ROW: usize = 48;
-
     pub fn try_new(
         specification: Arc<AsofSpecification>,
         rows: RecordBatch,

@@ -16,7 +16,7 @@ pub use copies::CopyToTasks;
 pub(crate) use pieces::{PieceSelection, SelectPieceCodec};
 pub use pieces::{SUBCELL_COUNT, SelectPiece, Subcells};
 pub use predicate::{CellColumns, create_time_literal};
-pub use router::RouteToCells;
+pub use router::{RouteIntervalsToCells, RouteToCells};
 pub use selection::SelectCell;
 pub use tree::{
     CellTree, Cut, Extents, KeyPosition, KeyRange, Nodes, Region, ShiftRange, SortedKeys, convert_keys,

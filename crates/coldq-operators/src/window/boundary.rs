@@ -23,7 +23,7 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::WindowFrameUnits;
 use datafusion::physical_plan::WindowExpr;
 use futures::stream::{BoxStream, Fuse};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
@@ -139,6 +139,8 @@ pub struct SplitBoundaryRows {
     keys: Vec<Expression>,
     time: Expression,
     extent: FrameExtent,
+    /// Appends each row's `cell_row_number`, and that of the first row of its part, for a later split in the same task.
+    appends_row_numbers: bool,
     run: Arc<Mutex<Run>>,
 }
 
@@ -148,6 +150,8 @@ struct Run {
     state: Option<(Fuse<BoxStream<'static, Result<Chunk>>>, BatchBuffer)>,
     /// The number of input rows so far.
     row_count: u64,
+    /// The numbered rows that the side output has passed, which the side output of the later split still needs.
+    unread_rows: Option<BatchBuffer>,
 }
 
 impl std::fmt::Debug for Run {
@@ -156,27 +160,41 @@ impl std::fmt::Debug for Run {
     }
 }
 
-fn create_side_schema(input_schema: &Schema) -> SchemaRef {
+/// Appends `cell_row_number` and a last column to `input_schema`.
+fn append_marker_fields(input_schema: &Schema, last_name: &str, last_type: DataType) -> SchemaRef {
     let mut fields = input_schema.fields().to_vec();
     fields.extend(
-        [("cell_row_number", DataType::UInt64), ("is_deferred", DataType::Boolean)]
+        [("cell_row_number", DataType::UInt64), (last_name, last_type)]
             .map(|(name, data_type)| Arc::new(Field::new(name, data_type, false))),
     );
     Arc::new(Schema::new(fields))
 }
 
+fn create_side_schema(input_schema: &Schema) -> SchemaRef {
+    append_marker_fields(input_schema, "is_deferred", DataType::Boolean)
+}
+
+fn create_numbered_schema(input_schema: &Schema) -> SchemaRef {
+    append_marker_fields(input_schema, "part_number", DataType::UInt64)
+}
+
+fn append_row_numbers(Partitions { rows, ranges, .. }: &Partitions, first_row_number: u64) -> Result<RecordBatch> {
+    let row_numbers = UInt64Array::from_iter_values(first_row_number..first_row_number + rows.num_rows() as u64);
+    let mut part_numbers = vec![0; rows.num_rows()];
+    ranges.iter().for_each(|range| part_numbers[range.clone()].fill(first_row_number + range.start as u64));
+    let columns = [rows.columns(), &[Arc::new(row_numbers), Arc::new(UInt64Array::from(part_numbers))]].concat();
+    Ok(RecordBatch::try_new(create_numbered_schema(rows.schema_ref()), columns)?)
+}
+
 impl SplitBoundaryRows {
     /// `time` is the first order key.
-    pub fn new(keys: Vec<Expression>, time: Expression, extent: FrameExtent) -> Self {
-        Self { keys, time, extent, run: Arc::default() }
+    pub fn new(keys: Vec<Expression>, time: Expression, extent: FrameExtent, appends_row_numbers: bool) -> Self {
+        Self { keys, time, extent, appends_row_numbers, run: Arc::default() }
     }
 
     /// Returns the rows that are not deferred, and the side output's rows.
-    fn split_rows(
-        &self,
-        Partitions { rows, ranges, .. }: &Partitions,
-        first_row_number: u64,
-    ) -> Result<(Vec<RecordBatch>, RecordBatch)> {
+    fn split_rows(&self, partitions: &Partitions, first_row_number: u64) -> Result<(Vec<RecordBatch>, RecordBatch)> {
+        let Partitions { rows, ranges, .. } = partitions;
         let times = (self.extent.distances != [0, 0]).then(|| evaluate_to_array(&self.time, rows)).transpose()?;
         let mut is_final = BooleanBufferBuilder::new(rows.num_rows());
         let (mut side_rows, mut is_deferred) = (Vec::new(), Vec::new());
@@ -205,7 +223,9 @@ impl SplitBoundaryRows {
         let row_numbers: UInt64Array = side_rows.unary(|row_index| first_row_number + u64::from(row_index));
         columns.extend([Arc::new(row_numbers) as _, Arc::new(BooleanArray::from(is_deferred)) as _]);
         let side_batch = RecordBatch::try_new(create_side_schema(rows.schema_ref()), columns)?;
-        Ok((select_rows(rows, is_final.finish())?, side_batch))
+        let numbered_rows =
+            self.appends_row_numbers.then(|| append_row_numbers(partitions, first_row_number)).transpose()?;
+        Ok((select_rows(numbered_rows.as_ref().unwrap_or(rows), is_final.finish())?, side_batch))
     }
 
     async fn process_next_chunk(&self, input: &Plan, context: &Arc<TaskContext>) -> Result<Option<Vec<RecordBatch>>> {
@@ -236,7 +256,7 @@ impl Operator for SplitBoundaryRows {
     const NAME: &'static str = "SplitBoundaryRowsExec";
 
     fn get_schema(&self, children: &[Plan]) -> Result<SchemaRef> {
-        Ok(children[0].schema())
+        Ok(if self.appends_row_numbers { create_numbered_schema(&children[0].schema()) } else { children[0].schema() })
     }
 
     fn describe_parameters(&self) -> String {
@@ -248,20 +268,27 @@ impl Operator for SplitBoundaryRows {
         let chunks = stream::try_unfold((self.clone(), Arc::clone(&children[0]), context), async |state| {
             Result::<_>::Ok(state.0.process_next_chunk(&state.1, &state.2).await?.map(|rows| (rows, state)))
         });
+        let run = Arc::clone(&self.run);
+        let unread_rows = async move { stream::iter(run.lock().await.unread_rows.take()) };
         Ok(chunks
-            .map_ok(move |parts| stream::iter(parts).flat_map(move |rows| split_into_batches(rows, batch_size)))
+            .map_ok(|parts| stream::iter(parts).map(Ok))
+            .try_flatten()
+            .chain(unread_rows.flatten_stream().flat_map(|rows| rows.read_batches()))
+            .map_ok(move |rows| split_into_batches(rows, batch_size))
             .try_flatten()
             .boxed())
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        encode_record(&(context.encode_expressions(&self.keys)?, context.encode_expression(&self.time)?, self.extent))
+        let (keys, time) = (context.encode_expressions(&self.keys)?, context.encode_expression(&self.time)?);
+        encode_record(&(keys, time, self.extent, self.appends_row_numbers))
     }
 
     fn decode(bytes: &[u8], children: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
-        let (keys, time, extent): (Vec<Vec<u8>>, Vec<u8>, FrameExtent) = decode_record(bytes)?;
+        let (keys, time, extent, appends_row_numbers): (Vec<Vec<u8>>, Vec<u8>, _, _) = decode_record(bytes)?;
         let schema = children[0].schema();
-        Ok(Self::new(context.decode_expressions(&keys, &schema)?, context.decode_expression(&time, &schema)?, extent))
+        let (keys, time) = (context.decode_expressions(&keys, &schema)?, context.decode_expression(&time, &schema)?);
+        Ok(Self::new(keys, time, extent, appends_row_numbers))
     }
 }
 
@@ -274,7 +301,7 @@ impl Operator for ReadBoundaryRows {
     const NAME: &'static str = "ReadBoundaryRowsExec";
 
     fn get_schema(&self, children: &[Plan]) -> Result<SchemaRef> {
-        Ok(create_side_schema(&children[0].schema()))
+        Ok(create_side_schema(&children[0].children()[0].schema()))
     }
 
     fn execute(&self, children: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
@@ -282,9 +309,14 @@ impl Operator for ReadBoundaryRows {
         let splitter =
             splitter.ok_or_else(|| internal_datafusion_err!("{} needs a {}", Self::NAME, SplitBoundaryRows::NAME))?;
         let input = Arc::clone(children[0].children()[0]);
+        let mut unread_rows = BatchBuffer::new(children[0].schema(), &context);
         let batches = async move {
-            while splitter.process_next_chunk(&input, &context).await?.is_some() {}
-            let run = splitter.run.lock().await;
+            while let Some(batches) = splitter.process_next_chunk(&input, &context).await? {
+                let mut batches = batches.into_iter().filter(|_| splitter.appends_row_numbers);
+                batches.try_for_each(|batch| unread_rows.push_batch(batch))?;
+            }
+            let mut run = splitter.run.lock().await;
+            run.unread_rows.get_or_insert(unread_rows);
             Result::<_>::Ok(stream::iter(run.state.as_ref().map(|(_, side_rows)| side_rows.read_batches())).flatten())
         };
         Ok(batches.try_flatten_stream().boxed())

@@ -478,9 +478,9 @@ async fn range_frames_and_asof_joins_keep_the_cells_of_a_window() -> Result<()> 
     let (previous, sums) =
         (select_window("lag(id)", ""), select_window("sum(id)", "RANGE INTERVAL 2 SECOND PRECEDING"));
     let queries = [
-        format!(
-            "SELECT sum(x) OVER (PARTITION BY symbol ORDER BY ts RANGE INTERVAL 9 SECOND PRECEDING) FROM {previous}"
-        ),
+        "SELECT sum(x) OVER (PARTITION BY symbol ORDER BY ts RANGE INTERVAL 9 SECOND PRECEDING) FROM \
+         (SELECT *, lag(id) OVER (PARTITION BY symbol, venue ORDER BY ts) AS x FROM quotes)"
+            .to_owned(),
         format!("SELECT t.id, q.x FROM trades t ASOF LEFT JOIN {previous} q USING (symbol, ts)"),
         format!(
             "SELECT t.id, q.x FROM trades t ASOF JOIN {sums} q ON t.symbol = q.symbol AND t.ts + INTERVAL 40 SECOND < q.ts"
@@ -492,6 +492,178 @@ async fn range_frames_and_asof_joins_keep_the_cells_of_a_window() -> Result<()> 
             let stages = describe_stages(&database, sql).await?;
             assert!(stages.contains("RouteToCellsExec") && !stages.contains("AssignRangesExec"), "{sql}\n{stages}");
             database.check_query(sql).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns queries with several bounded windows in one order, each with the same or finer partitions than the one below.
+fn list_window_chains() -> [String; 9] {
+    let (by_symbol, by_venue) = ("PARTITION BY symbol ORDER BY ts", "PARTITION BY symbol, venue ORDER BY ts");
+    let steps = format!("SELECT *, id - lag(id) OVER ({by_symbol}) AS step FROM quotes");
+    let next_steps = format!("SELECT *, lead(id, 2) OVER ({by_symbol}) - id AS step FROM quotes");
+    let changes = format!("FROM quotes QUALIFY venue IS DISTINCT FROM lag(venue) OVER ({by_symbol})");
+    let totals = format!(
+        "SELECT *, sum(step) OVER ({by_venue} ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING) AS total FROM ({steps})"
+    );
+    let running = format!("SELECT *, lag(id) OVER ({by_symbol}) + sum(id) OVER ({by_symbol}) AS step FROM quotes");
+    [
+        format!("SELECT id, lag(step) OVER ({by_symbol}) AS x FROM ({steps})"),
+        format!("SELECT id, lag(id) OVER ({by_venue}) - 2 * lead(id) OVER ({by_symbol}) AS x FROM quotes"),
+        format!("SELECT id, lead(id) OVER ({by_symbol}) AS x FROM ({changes})"),
+        format!("SELECT id, lag(step, 3) OVER ({by_venue}) AS x FROM ({next_steps}) WHERE step % 3 <> 0"),
+        format!("SELECT id, lead(total) OVER ({by_venue}) AS x FROM ({totals}) WHERE total % 5 <> 0"),
+        format!("SELECT id, sum(step) OVER ({by_symbol} RANGE INTERVAL 2 SECOND PRECEDING) AS x FROM ({next_steps})"),
+        format!("SELECT id, sum(step) OVER ({by_venue} RANGE BETWEEN CURRENT ROW AND INTERVAL 1 SECOND FOLLOWING) AS x FROM ({steps})"),
+        format!("SELECT id, lead(step) OVER ({by_symbol}) AS x FROM ({running})"),
+        "SELECT id, lag(step) OVER (ORDER BY second DESC) AS x FROM (SELECT *, lag(id) OVER (ORDER BY second DESC) AS step FROM quotes)"
+            .to_owned(),
+    ]
+}
+
+#[tokio::test]
+async fn a_chain_of_bounded_windows_runs_in_one_pass_over_its_cells() -> Result<()> {
+    let queries = list_window_chains();
+    check_on_all_layouts(&queries).await?;
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 100_000, 0.0).await?;
+        for sql in &queries[..8] {
+            let counts = database.count_rows(&format!("SELECT sum(id * x) FROM ({sql})"), SEVEN_WORKERS).await?;
+            assert!(counts.exchanged < 20_000, "{layout:?}, {counts:?}, {sql}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn windows_in_another_order_or_with_coarser_partitions_are_not_chained() -> Result<()> {
+    let steps = "SELECT *, id - lag(id) OVER (PARTITION BY symbol, venue ORDER BY ts) AS step FROM quotes";
+    let queries = ["symbol ORDER BY ts", "symbol, venue ORDER BY ts DESC", "symbol, venue ORDER BY ts, id DESC"]
+        .map(|window| format!("SELECT id, lag(step) OVER (PARTITION BY {window}) FROM ({steps})"));
+    check_on_all_layouts(&queries).await
+}
+
+#[tokio::test]
+async fn a_chain_of_windows_is_right_where_memory_cuts_its_parts() -> Result<()> {
+    let mut database = create_tick_database(Layout::Sorted, 300_000, 0.0).await?;
+    for sql in list_window_chains().map(|sql| format!("SELECT count(x), sum(id * x) FROM ({sql})")) {
+        database.memory_limit_bytes = 500 << 20;
+        let expected_rows = database.run_stages(&sql, create_options(Some(1), None), 1).await?;
+        database.memory_limit_bytes = 24 << 20;
+        assert_eq!(database.run_stages(&sql, create_options(Some(2), None), 1).await?, expected_rows, "{sql}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_limit_above_a_chain_of_windows_returns_only_right_rows() -> Result<()> {
+    let database = create_tick_database(Layout::Arrival, 3000, 0.0).await?;
+    for sql in &list_window_chains()[..5] {
+        let all_rows = database.run_stages(sql, create_options(Some(1), None), 1).await?;
+        let rows = database.run_stages(&format!("{sql} LIMIT 200"), SEVEN_WORKERS, 1).await?;
+        assert!(rows.len() == 200 && rows.iter().all(|row| all_rows.contains(row)), "{sql}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_large_left_table_of_an_asof_join_stays_in_its_cells() -> Result<()> {
+    let right_inputs = [
+        "(SELECT symbol, venue, time_bucket(INTERVAL 100 SECOND, ts) AS ts, sum(id) AS id FROM trades WHERE id % 4 = 0 GROUP BY ALL)",
+        "(FROM trades WHERE id % 10 = 0 UNION ALL FROM trades WHERE id % 20 = 0)",
+        "(SELECT symbol, venue, time_bucket(INTERVAL 200 SECOND, ts) AS ts, id FROM trades WHERE id % 10 = 0)",
+        "(FROM trades WHERE id % 10 = 0 AND id::VARCHAR = 'none')",
+    ];
+    let conditions = [
+        "q.symbol = t.symbol AND q.venue = t.venue AND q.ts >= t.ts",
+        "q.symbol = t.symbol AND q.venue = t.venue AND q.ts - INTERVAL 70 SECOND > t.ts",
+        "q.symbol = t.symbol AND q.venue = t.venue AND q.ts + INTERVAL 70 SECOND <= t.ts",
+        "q.symbol || '' = t.symbol || '' AND q.venue = t.venue + 0 AND q.ts < t.ts + INTERVAL 1 SECOND",
+    ];
+    let build_sql = |right: &str, condition: &str| {
+        format!("SELECT count(t.id), sum(q.id * t.id), count(*) FROM quotes q ASOF LEFT JOIN {right} t ON {condition}")
+    };
+    let mut queries =
+        Vec::from_iter(right_inputs.iter().flat_map(|right| conditions.map(|condition| build_sql(right, condition))));
+    queries.extend(["q.ts >= t.ts", "q.ts < t.ts"].map(|condition| build_sql(right_inputs[2], condition)));
+    for (layout, null_probability) in [(Layout::Sorted, 0.0), (Layout::Arrival, 0.0), (Layout::Arrival, 0.02)] {
+        let database = create_tick_database(layout, 30_000, null_probability).await?;
+        let mut routed_count = 0;
+        for sql in &queries {
+            database.check_query(sql).await?;
+            // With fewer workers, a broadcast is cheaper.
+            let plan = database.plan_stages(sql, create_options(Some(30), Some(1))).await?;
+            if plan.describe_stages()?.contains("RouteIntervalsToCellsExec") {
+                let counts = database.count_plan_rows(&plan, 1).await?;
+                assert!(counts.exchanged < 8000, "{layout:?}, {counts:?}, {sql}");
+                routed_count += 1;
+            }
+        }
+        assert!(routed_count >= 4, "{layout:?}, routed_count={routed_count}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_scans_of_one_task_fetch_the_same_bytes_once() -> Result<()> {
+    let join_venue = |venue: i64| {
+        format!(
+            "ASOF JOIN (FROM quotes WHERE venue = {venue}) q{venue} ON q.symbol = q{venue}.symbol AND q.ts > q{venue}.ts"
+        )
+    };
+    let queries = [
+        "SELECT sum(a.id * b.venue) FROM quotes a ASOF JOIN quotes b ON a.symbol = b.symbol AND a.ts - INTERVAL 1 SECOND > b.ts"
+            .to_owned(),
+        format!("SELECT sum(q0.id * q1.id) FROM quotes q {} {}", join_venue(0), join_venue(1)),
+    ];
+    check_on_all_layouts(&queries).await?;
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        // Requests would read through the gaps between the columns of smaller row groups.
+        let quotes = TickTable {
+            layout,
+            day_count: 8,
+            row_count: 100_000,
+            symbol_count: 4000,
+            null_probability: 0.0,
+            row_group_size: 2500,
+        };
+        let mut database = TestDatabase::new();
+        quotes.add_to(&mut database, "quotes", &mut StdRng::seed_from_u64(1)).await?;
+        let table =
+            database.count_rows("SELECT max(symbol), sum(id * venue * epoch(ts)) FROM quotes", SEVEN_WORKERS).await?;
+        for sql in &queries {
+            let counts = database.count_rows(sql, SEVEN_WORKERS).await?;
+            let [row_bytes, table_row_bytes] =
+                [&counts, &table].map(|counts| counts.scanned_bytes as f64 / counts.scanned as f64);
+            assert!(row_bytes < 0.65 * table_row_bytes, "{layout:?}, {table:?}, {counts:?}, {sql}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_window_above_a_union_of_tables_reads_each_in_its_cells() -> Result<()> {
+    let events = "WITH events AS (SELECT symbol, ts, ts AS sent, id, id AS quote_id FROM quotes \
+                  UNION ALL SELECT symbol, ts + INTERVAL 2 SECOND, ts, -id, NULL FROM trades WHERE venue <> 1 \
+                  UNION ALL SELECT symbol, ts, ts, id, id FROM trades WHERE id::VARCHAR = 'none')";
+    let by_symbol = "PARTITION BY symbol ORDER BY ts";
+    let steps = format!("SELECT *, id - lag(id) OVER ({by_symbol}) AS x FROM events");
+    let queries = [
+        format!(
+            "SELECT id, last_value(quote_id IGNORE NULLS) OVER ({by_symbol} ROWS UNBOUNDED PRECEDING) AS x FROM events"
+        ),
+        format!("SELECT id, row_number() OVER ({by_symbol} DESC, id) AS x FROM events WHERE id % 7 <> 0"),
+        format!("SELECT id, count(quote_id) OVER ({by_symbol} RANGE INTERVAL 3 SECOND PRECEDING) AS x FROM events"),
+        format!("SELECT id, lead(x) OVER ({by_symbol}) AS x FROM ({steps})"),
+        format!("SELECT id, lead(x) OVER (PARTITION BY symbol ORDER BY sent) AS x FROM ({steps})"),
+    ]
+    .map(|sql| format!("{events} SELECT count(*), count(x), sum(id * x) FROM ({sql})"));
+    check_on_all_layouts(&queries).await?;
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 20_000, 0.0).await?;
+        for sql in &queries[..4] {
+            let counts = database.count_rows(sql, SEVEN_WORKERS).await?;
+            assert!(counts.exchanged < 4000, "{layout:?}, {counts:?}, {sql}");
         }
     }
     Ok(())

@@ -67,6 +67,12 @@ pub(super) struct WindowDefinition {
     pub time: Option<Typed>,
 }
 
+fn has_bounded_frame(call: &WindowFunction) -> bool {
+    let WindowFunctionParams { order_by, window_frame: frame, .. } = &call.params;
+    let is_bounded = !frame.start_bound.is_unbounded() && !frame.end_bound.is_unbounded();
+    !order_by.is_empty() && (is_bounded || matches!(call.fun.name(), "lag" | "lead"))
+}
+
 /// Stands for the order of the input rows, which is known only once any aggregation has been planned.
 fn create_row_order_placeholder() -> SortExpr {
     lit("__coldq_row_order").sort(true, false)
@@ -489,11 +495,14 @@ impl Scope<'_, '_> {
         // A sort on more keys also serves the windows whose keys are a prefix of them.
         let get_key_count =
             |node: &[WindowFunction]| (node[0].params.partition_by.len(), node[0].params.order_by.len());
-        for (node, names_and_tie_breakers) in nodes
-            .into_iter()
-            .zip(names_and_tie_breakers)
-            .sorted_by_key(|(node, _)| std::cmp::Reverse(get_key_count(node)))
-        {
+        let mut nodes = nodes.into_iter().zip(names_and_tie_breakers).collect_vec();
+        nodes.sort_by_key(|(node, _)| std::cmp::Reverse(get_key_count(node)));
+        // The tasks of a bounded window can go on to compute one with finer partitions, but not one with coarser partitions.
+        let bounded_indices = nodes.iter().positions(|(node, _)| node.iter().all(has_bounded_frame)).collect_vec();
+        let bounded_nodes = bounded_indices.iter().map(|&index| std::mem::take(&mut nodes[index]));
+        let bounded_nodes = bounded_nodes.sorted_by_key(|(node, _)| node[0].params.partition_by.len());
+        std::iter::zip(bounded_indices, bounded_nodes).for_each(|(index, node)| nodes[index] = node);
+        for (node, names_and_tie_breakers) in nodes {
             let calls = node.into_iter().zip(names_and_tie_breakers).map(|(mut window, (name, tie_breakers))| {
                 if let Some(key) = window.params.order_by.last_mut() {
                     key.expr = attach_tie_breakers(std::mem::take(&mut key.expr), tie_breakers);

@@ -11,7 +11,9 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Partitioner};
-use coldq_operators::asof::{Direction, INDEX_BYTES_PER_LOCAL_PROBE, INDEX_BYTES_PER_PROBE, JoinMode, SideOutput};
+use coldq_operators::asof::{
+    Direction, INDEX_BYTES_PER_LOCAL_PROBE, INDEX_BYTES_PER_PROBE, INDEX_BYTES_PER_RIGHT_ROW, JoinMode, SideOutput,
+};
 use coldq_operators::cells::{CellTree, DivideCells, RouteToCells, ShiftRange};
 use coldq_scan::FREQUENT_VALUE_FRACTION;
 use datafusion::error::Result;
@@ -24,6 +26,8 @@ use crate::distribute::relation::{Fragment, Relation};
 
 /// A cell reads its right rows once for each 350 MB of left rows and their index. Cells differ in size.
 const MAX_LEFT_BYTES_PER_CELL: f64 = 270e6;
+/// A cell whose right rows and their index exceed 700 MB reads them again for each chunk of its left rows.
+const MAX_RIGHT_BYTES_PER_CELL: f64 = 550e6;
 /// The shortest cells, at the open, have about this fraction of the mean duration.
 const MIN_CELL_DURATION_FRACTION: f64 = 0.5;
 /// A copy also costs its producer and the store, where a frequent key only delays one task.
@@ -57,10 +61,11 @@ impl Join<'_> {
         shifts[shifts.len() - 1] - shifts[0]
     }
 
-    /// Returns the number of cells of `scan` with which each holds all its left rows at once, if there are about `cell_count`.
+    /// Returns the number of cells of `scan` with which each holds all rows of its smaller input at once, if there are about `cell_count`.
     pub(super) fn count_cells_for_memory(&self, scan: &CellScan, cell_count: u32) -> f64 {
         if self.specification.is_left_larger {
-            return 0.0;
+            let row_bytes = 2.0 * estimate_byte_count(self.node.get_right(), 1.0) + INDEX_BYTES_PER_RIGHT_ROW as f64;
+            return self.right_row_count * row_bytes / MAX_RIGHT_BYTES_PER_CELL;
         }
         let cells_per_key = if scan.extents.is_sorted_by_key { 1.0 } else { f64::from(cell_count) };
         let estimate_copied_share = |(earlier, later): (i64, i64)| {

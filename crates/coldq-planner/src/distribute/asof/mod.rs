@@ -6,6 +6,7 @@
 //! | One task | both inputs are small | nothing |
 //! | Broadcast right | the right input is small | the right rows |
 //! | Reduce right | the left input is small | the left rows and their matches |
+//! | Left cells | the left input is a far larger table, and most of its rows would be deferred | the right rows |
 //! | Scanned cells | the right input is a table with useful statistics | rows at cell boundaries, perhaps the left rows |
 //! | Kept cells | a window has left the right rows in cells | the left rows; the right rows are committed in place |
 //! | Sampled cells | a frequent key would overload its hash partition | both inputs |
@@ -14,6 +15,7 @@
 mod chain;
 mod history;
 mod horizons;
+mod large_left;
 mod shared_scans;
 mod small_left;
 
@@ -202,6 +204,12 @@ impl Distributor {
         let group = JoinGroup { last_node: node, joins: std::slice::from_ref(&join), join_few_rows };
         if task_count > 1
             && let Some(relation) = self.join_small_left_input(&group, required)?
+        {
+            return Ok(relation);
+        }
+        if task_count > 1
+            && let Some(source) = &sources[0]
+            && let Some(relation) = self.join_large_left_input(&join, source)?
         {
             return Ok(relation);
         }

@@ -6,11 +6,13 @@
 //! | From the start: ranks, and any function with a small state | the cell starts from the merged states of the earlier cells |
 //! | To the end: `sum`, `count`, `min`, `max`, `first_value`, `last_value` | the cell's result is combined with the other cells' |
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::cells::{CellTree, ShiftRange};
 use coldq_operators::window::{FrameExtent, ReadBoundaryRows, SplitBoundaryRows};
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::error::Result;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -30,13 +32,17 @@ use crate::row_pipeline::{ScanSource, list_columns, project_columns};
 
 /// The assumed number of rows in a `RANGE` frame.
 const RANGE_FRAME_ROW_COUNT: f64 = 100.0;
+/// The columns that [`ReadBoundaryRows`] appends, and also a [`SplitBoundaryRows`] that numbers its rows.
+pub(super) const MARKER_COLUMN_COUNT: usize = 2;
 
+#[derive(Clone)]
 pub(super) enum Method {
     Bounded(FrameExtent),
     Summarized(Summary),
 }
 
 /// The functions of one ordered window node, which all have a [`Method`].
+#[derive(Clone)]
 pub(super) struct CellWindows<'a> {
     pub node: &'a Plan,
     pub keys: &'a [Expression],
@@ -46,6 +52,8 @@ pub(super) struct CellWindows<'a> {
     pub functions: Vec<(&'a Arc<dyn WindowExpr>, Method)>,
     /// The estimated number of partitions.
     pub key_count: f64,
+    /// True if a window above can continue in the same tasks, given the columns that [`super::chain`] describes.
+    pub should_number_rows: bool,
 }
 
 impl<'a> CellWindows<'a> {
@@ -78,6 +86,7 @@ impl<'a> CellWindows<'a> {
                 .collect(),
             functions: windows.iter().map(classify_window).collect::<Option<_>>()?,
             key_count,
+            should_number_rows: false,
         })
     }
 
@@ -143,7 +152,7 @@ impl CellInput {
 }
 
 /// Sorts `input` by `sort_keys` and appends `windows`.
-pub(super) fn append_windows(
+pub(crate) fn append_windows(
     input: Plan,
     sort_keys: Vec<PhysicalSortExpr>,
     windows: Vec<Arc<dyn WindowExpr>>,
@@ -186,39 +195,79 @@ impl Distributor {
             return Ok(finish_rows(cells, 0)?.into());
         };
 
-        let splitter = SplitBoundaryRows::new(windows.keys.to_vec(), Arc::clone(&windows.ordering[0].expr), extent);
-        cells.plan = splitter.into_plan(vec![cells.plan])?;
+        let time = Arc::clone(&windows.ordering[0].expr);
+        let splitter = SplitBoundaryRows::new(windows.keys.to_vec(), time, extent, windows.should_number_rows);
+        let side = self.split_boundary_rows(&mut cells, splitter, extent, input.part_count)?;
+        let side = finish_rows(side, MARKER_COLUMN_COUNT)?;
+        let cells = finish_rows(cells, if windows.should_number_rows { MARKER_COLUMN_COUNT } else { 0 })?;
+        let stale_columns = input_column_count..windows.node.schema().fields().len();
+        Ok(Relation { fragments: vec![cells, self.recompute_deferred_rows(windows, side.into(), stale_columns)?] })
+    }
+
+    /// Removes the deferred rows from `cells`, and returns the side output of `splitter`.
+    pub(super) fn split_boundary_rows(
+        &mut self,
+        cells: &mut Fragment,
+        splitter: SplitBoundaryRows,
+        extent: FrameExtent,
+        part_count: f64,
+    ) -> Result<Fragment> {
+        cells.plan = splitter.into_plan(vec![Arc::clone(&cells.plan)])?;
         let side_plan = ReadBoundaryRows.into_plan(vec![Arc::clone(&cells.plan)])?;
         let frame_row_count = extent.row_counts.iter().sum::<u64>() as f64
             + if extent.distances == [0, 0] { 0.0 } else { RANGE_FRAME_ROW_COUNT };
-        let side_row_count = (2.0 * frame_row_count * input.part_count).min(cells.row_count);
-        let marker_count = side_plan.schema().fields().len() - cells.plan.schema().fields().len();
-        let side = finish_rows(self.stages.create_side_output(&mut cells, side_plan, side_row_count), marker_count)?;
+        let side_row_count = (2.0 * frame_row_count * part_count).min(cells.row_count);
+        Ok(self.stages.create_side_output(cells, side_plan, side_row_count))
+    }
 
+    /// `boundary_rows` has the window node's input columns, then `stale_columns`, and then the two that [`ReadBoundaryRows`]
+    /// appends. Those are the cells' results, and may be empty if all functions are bounded.
+    pub(super) fn recompute_deferred_rows(
+        &mut self,
+        windows: &CellWindows<'_>,
+        boundary_rows: Relation,
+        stale_columns: Range<usize>,
+    ) -> Result<Fragment> {
         let seconds_per_row = estimate_seconds_per_row(windows.functions.len());
-        let task_count = self.cost_model.choose_consumer_count(side.byte_count, side.row_count * seconds_per_row);
-        let side = Relation::from(side);
-        let task_count = self.choose_elastic_width(task_count, &[&side]).min(windows.key_count as u32).max(1);
-        let side = self.partition_by_hash(side, windows.keys, task_count, KEEP_ROWS)?;
-        let plan = recompute_deferred_rows(windows, Arc::clone(&side.plan), input_column_count)?;
-        Ok(Relation { fragments: vec![finish_rows(cells, 0)?, side.extend_in_place(plan, 0.5, seconds_per_row)] })
+        let seconds = boundary_rows.get_row_count() * seconds_per_row;
+        let task_count = self.cost_model.choose_consumer_count(boundary_rows.get_byte_count(), seconds);
+        let task_count = self.choose_elastic_width(task_count, &[&boundary_rows]).min(windows.key_count as u32).max(1);
+        let rows = self.partition_by_hash(boundary_rows, windows.keys, task_count, KEEP_ROWS)?;
+
+        let schema = rows.plan.schema();
+        let [row_number, is_deferred] = [0, 1].map(|offset| create_column(&schema, stale_columns.end + offset));
+        let sort_keys =
+            [windows.get_sort_keys(), vec![PhysicalSortExpr::new_default(Arc::clone(&row_number))]].concat();
+        let plan = append_windows(Arc::clone(&rows.plan), sort_keys, windows.select_windows(Method::is_bounded))?;
+        let mut columns = list_columns(&plan.schema());
+        let mut recomputed_columns = columns.split_off(schema.fields().len()).into_iter();
+        columns.truncate(stale_columns.start);
+        for (index, (_, method)) in (stale_columns.start..).zip(&windows.functions) {
+            columns.extend(if method.is_bounded() {
+                recomputed_columns.next()
+            } else {
+                Some(create_column(&schema, index))
+            });
+        }
+        let plan =
+            project_results(windows, Arc::new(FilterExec::try_new(is_deferred, plan)?), columns, [&row_number; 2])?;
+        Ok(rows.extend(plan, 0.5, seconds_per_row, &Vec::from_iter((0..stale_columns.start).map(Some))))
     }
 }
 
-/// `boundary_rows` has the window node's columns, then the two that [`ReadBoundaryRows`] appends.
-fn recompute_deferred_rows(windows: &CellWindows<'_>, boundary_rows: Plan, input_column_count: usize) -> Result<Plan> {
-    let (schema, output_schema) = (boundary_rows.schema(), windows.node.schema());
-    let output_column_count = output_schema.fields().len();
-    let mut sort_keys = windows.get_sort_keys();
-    sort_keys.push(PhysicalSortExpr::new_default(create_column(&schema, output_column_count)));
-    let plan = append_windows(boundary_rows, sort_keys, windows.select_windows(Method::is_bounded))?;
-
-    let mut columns = list_columns(&plan.schema());
-    let recomputed_columns = columns.split_off(schema.fields().len());
-    columns.truncate(output_column_count);
-    let stale_columns =
-        columns[input_column_count..].iter_mut().zip(&windows.functions).filter(|(_, (_, method))| method.is_bounded());
-    stale_columns.zip(recomputed_columns).for_each(|((column, _), recomputed)| *column = recomputed);
-    let deferred_rows = FilterExec::try_new(create_column(&schema, output_column_count + 1), plan)?;
-    project_columns(Arc::new(deferred_rows), &columns, &output_schema)
+/// Returns `columns` of `rows` as those of the window node, and then `numbers` if it should number its rows.
+pub(super) fn project_results(
+    windows: &CellWindows<'_>,
+    rows: Plan,
+    mut columns: Vec<Expression>,
+    numbers: [&Expression; MARKER_COLUMN_COUNT],
+) -> Result<Plan> {
+    let mut fields = windows.node.schema().fields().to_vec();
+    for (name, number) in
+        ["cell_row_number", "part_number"].into_iter().zip(numbers).filter(|_| windows.should_number_rows)
+    {
+        fields.push(Arc::new(Field::new(name, DataType::UInt64, false)));
+        columns.push(Arc::clone(number));
+    }
+    project_columns(rows, &columns, &Schema::new(fields))
 }

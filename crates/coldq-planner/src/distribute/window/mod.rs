@@ -1,6 +1,7 @@
 //! Distributes window functions: over cells that may divide a partition, as a join with totals, or by hash of the keys.
 
 mod across_cells;
+mod chain;
 mod long_frames;
 mod overlap;
 mod small_inputs;
@@ -8,6 +9,7 @@ mod summary;
 mod superseded_rows;
 mod top_rows;
 mod totals;
+mod union_input;
 
 use std::sync::Arc;
 
@@ -21,7 +23,9 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::sorts::sort::SortExec;
 
+pub(crate) use self::across_cells::append_windows;
 use self::across_cells::{CellInput, CellWindows};
+use self::chain::LowerWindow;
 pub(crate) use self::top_rows::rewrite_rank_filters;
 use self::totals::{TOTALS_STAGE_COUNT, Totals};
 use crate::columns::get_column_indices;
@@ -60,7 +64,19 @@ struct Window<'a> {
 
 impl Distributor {
     pub fn distribute_window(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
-        let window = self.describe_window(node, required)?;
+        self.distribute_numbered_window(node, required, false)
+    }
+
+    /// With `should_number_rows`, the result has the further columns of [`chain`] if it has deferred rows.
+    #[recursive::recursive]
+    fn distribute_numbered_window(
+        &mut self,
+        node: &Plan,
+        required: RequiredProperties,
+        should_number_rows: bool,
+    ) -> Result<Relation> {
+        let mut window = self.describe_window(node, required)?;
+        window.cell_windows.iter_mut().for_each(|windows| windows.should_number_rows = should_number_rows);
         if let Some(totals) = &window.totals
             && let Some(relation) = self.join_scanned_totals(totals, required)?
         {
@@ -71,7 +87,7 @@ impl Distributor {
             && let Some(input) = self.broadcast_small_inputs(sort.input(), window.seconds_per_row)?
         {
             let sort = replace_children(node.children()[0], vec![input])?;
-            return self.distribute_window(&replace_children(node, vec![sort])?, required);
+            return self.distribute_numbered_window(&replace_children(node, vec![sort])?, required, should_number_rows);
         }
         if let Some(relation) = self.scan_whole_partitions(&window)? {
             return Ok(relation);
@@ -137,7 +153,11 @@ impl Distributor {
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&child.schema()));
         let preferred_keys = self.choose_preferred_keys(keys, window.preferred_keys, child)?;
         let required = RequiredProperties { preferred_keys, ..RequiredProperties::unordered(transfer_seconds) };
-        let mut relation = self.distribute(child, required)?;
+        let mut relation = match self.distribute_lower_window(window, preferred_keys)? {
+            LowerWindow::Continued(relation) => return Ok(relation),
+            LowerWindow::Finished(relation) => relation,
+            LowerWindow::Unsuitable => self.distribute(child, required)?,
+        };
         let row_count = relation.get_row_count();
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), row_count * seconds_per_row);
         let is_partitioned =
@@ -197,7 +217,7 @@ impl Distributor {
         required: RequiredProperties,
     ) -> Result<Option<Relation>> {
         let child = skip_sort(windows.node.children()[0]);
-        let Some(source) = CellSource::detect(child)? else { return Ok(None) };
+        let Some(source) = CellSource::detect(child)? else { return self.scan_union_cells(windows, seconds_per_row) };
         let row_count = self.estimator.estimate_row_count(child)?;
         let task_count = self.choose_cell_count(&[&source], row_count * seconds_per_row);
         if task_count == 1 {
@@ -227,6 +247,9 @@ impl Distributor {
         if !is_suitable {
             return Ok(None);
         }
+        let outside_rows = scan.select_rows_outside_cells()?;
+        let should_number_rows = windows.should_number_rows && outside_rows.is_none();
+        let windows = &CellWindows { should_number_rows, ..windows.clone() };
         let create_router =
             |shifts| RouteToCells { tree: Arc::clone(&tree), columns: columns.clone(), shifts: vec![shifts] };
         let mut relation = if let Some(router) = windows.find_shifts().map(create_router)
@@ -239,7 +262,7 @@ impl Distributor {
             let input = self.scan_ordered_cells(&scan, &tree, pieces, boundary_count, options.descending)?;
             self.compute_across_cells(windows, input)?
         };
-        if let Some(rows) = scan.select_rows_outside_cells()? {
+        if let Some(rows) = outside_rows {
             // Their key is NULL, so they share no partition with a row of a cell.
             let node = replace_descendant(windows.node, child, source.replace_scan(Arc::new(rows))?)?;
             let window = self.describe_window(&node, required)?;

@@ -71,6 +71,7 @@ struct PartFunction {
     filter: Option<Expression>,
 }
 
+#[derive(Clone)]
 pub(super) struct Summary {
     span: Span,
     function: PartFunction,
