@@ -59,6 +59,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [The ASOF join](asof-join.md)
 - [ASOF joins: long histories, large left inputs and small cells](asof-at-scale.md)
 - [Windows and markouts at real size](cells-at-real-size.md)
+- [Keeping quotes in their cells: sparse ASOF joins, chains of windows, and unions](rows-that-stay-in-cells.md)
 - [More operators inside cells](cells-in-arrival-order.md)
 - [Windows and band joins in cells](windows-and-band-joins.md)
 - [Aggregates over bands, without pairs](band-aggregates.md)
@@ -83,6 +84,7 @@ Each note records one design decision: the problem, the options that were tried,
 ## Scans
 
 - [Pruning and fetching](scan-requests.md)
+- [Bytes that are read more than once](read-amplification.md)
 - [Filters on clock times, and buckets without their timestamps](clock-times.md)
 - [Decoding Parquet](scan-decoding.md)
 - [Reading CSV files on workers](csv-scans.md)
