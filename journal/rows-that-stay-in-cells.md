@@ -18,7 +18,7 @@ left rows before its first right row. In arrival order a cell lasts about a minu
 | **Send each right row to all cells up to the next row of its key** | A `lead` over the right rows, and one copy for each key and cell. No left row moves, and the resolving stage disappears |
 
 The scan then waits for the right input, so dense right rows such as all trades are still read in place. The first version compared the expected rows, and kept deferring 5.0 million of 29.5 million
-sorted quotes for `size >= 2000`. The choice now uses the low estimate.
+sorted quotes for `size >= 2000`. The choice now uses the low estimate, and that query exchanges 0.3 MB instead of 21.6.
 
 | `--workers 64`, one run, `arrival-pyarrow` | MB exchanged: before; after | GETs | MB scanned |
 |---|---|---|---|
@@ -27,6 +27,7 @@ sorted quotes for `size >= 2000`. The choice now uses the low estimate.
 | One-minute bars | 41.3; 39.8 | 12,967; 7,389 | 823; 958 |
 
 Of the 35.3 MB, 29 are the later aggregate's. The scans grew, probably because more cells open the same row groups at this small size. At real size in arrival order, the *estimated* exchange of the query falls from 98.4 to 0.4 GB, and ten stages become five.
+On the sorted footers the bars can be read in cells, so that plan is unchanged. The sorted run of 17.7 s was not reproduced: at a fifth of its size, `588448e6` exchanged only 0.05 GB.
 
 ## Chains of bounded windows
 
@@ -52,7 +53,9 @@ The workers' CPU time fell by up to a fifth on sorted files. In arrival order it
 
 ## A window above a union
 
-`last_value(bid IGNORE NULLS)` over trades and quotes together sampled and exchanged both tables, an estimated 99 GB. One tree of cells now serves all branches. Only the planner's tests have run this plan.
+`last_value(bid IGNORE NULLS)` over trades and quotes together sampled and exchanged both tables, an estimated 99 GB. One tree of cells now serves all branches. In one run with `--workers 16`,
+of a later build under forced division, nine stages became five. Sorted, the exchange fell from 114.9 to 0.2 MB, and the scans grew from 248 to 284 MB. In arrival order those were 168.0 to 2.3 MB and 673 to 1,148 MB, since a running
+function scans twice. By 15 and 45 ns a byte, that is about even.
 
 ## Left
 
