@@ -49,6 +49,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Copied expressions and plans](copied-expressions.md)
 - [Ordering inner joins](join-order.md)
 - [Small join inputs and self-joins](join-inputs.md)
+- [Joins and distinct counts that exchanged every quote](smaller-exchanges.md)
 - [Pruning by a join's small input, and joins chosen at run time](join-filters.md)
 - [Pruning by computed bounds, and lists of tuples](computed-bounds.md)
 - [Pruning before the manifests are read](deferred-manifests.md)
