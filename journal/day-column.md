@@ -6,8 +6,8 @@ Each fix that related more files asked about wrong days, and each that related f
 
 ## Design
 
-`state/day_columns.rs` computes the candidates from the table alone, and both rules derive from them. A column is excluded for three reasons only: `--day-column` names another, another has
-a name without a second reading, or the stored order ends in a timestamp and omits it. If several remain, an overlap in any counts, and the error names them and the option. If none does, all files may be of one day.
+`state/day_columns.rs` computes the candidates from the table alone, and both rules derive from them. A column is excluded for two reasons only: `--day-column` names another, or the table has
+a directory such as `date=`. The first version also trusted a stored column's name and the end of the order, and [both lost rows](bugs/day-column-guesses.md). If several remain, an overlap in any counts, and the error names them and the option. If none does, all files may be of one day.
 So an ambiguity costs a decision, and no row.
 
 ## Options that were not taken
@@ -28,7 +28,7 @@ So an ambiguity costs a decision, and no row.
 - A restore reads the footer of every unlisted file that no day directory excludes. It read only those in a missing source's directory.
 - A table also remembers the ranges of `BIGINT` columns that are named like a time. Files that were retired earlier lack those.
 - A `DELETE` in a table without day directories remembers one range for each day of a directory, not one for the directory.
-- A `DATE` column named `date` is trusted, so a load date under that name hides a redelivery until `--day-column` names the event's time.
+- A directory named `date=` or `ds=` is trusted, so a load date under that name hides a redelivery.
 
 ## Results
 
@@ -36,7 +36,7 @@ So an ambiguity costs a decision, and no row.
 orders that do not end in a time, and a reissue at other times with a promotion and a restore. It fails if a table with `date=` directories is asked for its day column, or about two days at once.
 
 Its first runs found a [returned file that counted twice](bugs/refresh-missed-related-files.md). They also found a next day's file that was taken for a copy, because it had the size and the
-row count of a retired one, and an expiry was the only remembered time. Remembering epoch times by their names ended that case. It remains where an expiry is the only time that files store.
+row count of a retired one, and an expiry was the only remembered time. Remembering epoch times by their names ended that case. It remains where files store no remembered column that tells the days apart.
 
 With an incremental release build of 90353f38 before its rebase, on a shared machine:
 

@@ -104,7 +104,7 @@ class Operator:
                 if day_options or self.stores_day_column or self.vendor.has_date_directory:
                     raise ViolationError("the refresh asks for a day column that is known")
                 self.counts["decision about the day column", "succeeded"] += 1
-                day_options = [f"--day-column={self.partition_column}"]
+                day_options = [f"--day-column={'ts' if 'ym=' in self.vendor.layout else self.partition_column}"]
             elif keys := parse_keys(process.stderr, "the new files KEYS may repeat rows"):
                 self.counts["decision about new files", "succeeded"] += 1
                 # Without `--missing-files drop`, an operator who overlooks this sentence gets another error.

@@ -26,6 +26,9 @@ LAYOUTS = [
     "date={date:%Y%m%d}/contract_month={expiry:%Y%m}/{name}",
     "dt={date:%Y%m%d}{hour:02}/{date}-{exchange}-{name}",
     "settlement_date={expiry}/{date}/{name}",
+    "tradedate={date:%Y%m%d}/exchange={exchange}/{name}",
+    "yyyy={date:%Y}/mm={date:%m}/dd={date:%d}/{exchange}-{name}",
+    "ym={date:%Y%m}/day={date.day}/{exchange}-{name}",
 ]
 EXPIRIES = {"A": date(2026, 3, 20), "B": date(2026, 6, 19)}
 """By exchange."""
@@ -64,12 +67,14 @@ class Vendor:
         self.has_date_directory = layout.startswith("date=") or "/date=" in layout
         self.has_date_column = self.has_date_directory or random.random() < 0.3
         self.partition_column = "date" if self.has_date_column else "ts"
-        self.has_epoch_times = "date={date:%Y" in layout or "day=" in layout
+        self.has_epoch_times = ("date={date:%Y" in layout and self.has_date_directory) or "day=" in layout
         """If true, the directories and `ts` have integers, and at most a load time or an expiry has a time type."""
         if self.has_epoch_times:
             self.has_date_column = False
             self.partition_column = "day" if "day=" in layout else "date"
         self.has_expiry_column = "expiry=" not in layout and random.random() < 0.3
+        self.load_column = random.choice(["loaded_at", "ds"])
+        """`ds` is a date with the name of a day column."""
         self.start_hour = random.choice([0, 12]) if self.has_date_column else 0
         """If 12, a day ends on the next UTC date."""
         self.days_by_key: dict[str, date] = {}
@@ -116,7 +121,9 @@ class Vendor:
         if self.has_expiry_column:
             columns["expiry"] = pa.array([EXPIRIES[file.exchange]] * len(file.rows))
         if self.has_load_time:
-            columns["loaded_at"] = pa.array([datetime(2026, 3, 1) + timedelta(hours=number)] * len(file.rows))
+            load_time = datetime(2026, 3, 1) + timedelta(days=number)
+            load_value = load_time.date() if self.load_column == "ds" else load_time
+            columns[self.load_column] = pa.array([load_value] * len(file.rows))
         body = io.BytesIO()
         parquet.write_table(pa.table(columns, metadata={"delivery": str(number)}), body)
         return replace(file, body=body.getvalue())

@@ -162,8 +162,8 @@ pub enum CatalogError {
     RetiredFilesUndecided { keys: Vec<String>, day_columns: Option<Vec<String>> },
 
     #[error(
-        "`--day-column {name}` must name a partition, date or timestamp column, a BIGINT column that is named like a \
-         time, or the first or a BIGINT sort column of `coldq table optimize`; the table has [{}]",
+        "`--day-column {name}` must name a partition, date or timestamp column, a column that is named like a day or \
+         a time, or the first or a BIGINT sort column of `coldq table optimize`; the table has [{}]",
         format_all_keys(valid_names)
     )]
     InvalidDayColumn { name: String, valid_names: Vec<String> },

@@ -46,7 +46,7 @@ impl Catalog {
         let (keys, mut containers): (Vec<_>, Vec<_>) = files.into_iter().flatten().unzip();
         containers.push(Containers::create_empty(columns.iter().map(|column| &column.data_type)));
         let (containers, indices) = (Containers::concatenate(&containers)?, keys.into_iter().zip(0..).collect());
-        Ok(FileStatistics { columns, containers, indices })
+        Ok(FileStatistics { columns, containers, indices, day_column: None })
     }
 
     /// Loads what `decisions` needs. `record` has the scan list of `next`, and `order` is the table's.
@@ -56,13 +56,16 @@ impl Catalog {
         previous_record: Option<&TableRecord>,
         (record, next): (&TableRecord, &TableState),
         order: &TableOrder,
+        day_column: Option<&str>,
     ) -> Result<RefreshStatistics> {
         let load_scan_list = async |record: Option<&TableRecord>| {
             let Some(record) = record else { return Ok(FileStatistics::default()) };
-            let indices = record.columns.iter().positions(|column| column.has_remembered_range(order)).collect_vec();
+            let indices =
+                record.columns.iter().positions(|column| column.has_remembered_range(order, day_column)).collect_vec();
             Ok(self.load_files(record, &indices).await?.index_statistics())
         };
-        let columns = record.columns.iter().filter(|column| column.has_remembered_range(order)).cloned().collect();
+        let columns =
+            record.columns.iter().filter(|column| column.has_remembered_range(order, day_column)).cloned().collect();
         let (previous_scan_list, next_scan_list, ignored_files) = futures::try_join!(
             load_scan_list(previous_record.filter(|_| decisions.needs_previous_statistics())),
             load_scan_list(decisions.needs_next_statistics(next).then_some(record)),
@@ -87,7 +90,9 @@ impl Catalog {
             (object.etag == file.etag && object.storage_class != StorageClass::Archived).then_some(object)
         };
         let objects = groups.iter().flat_map(|group| &group.files).filter_map(find_readable_object).collect();
-        let is_compared = |column: &&TableColumn| groups.iter().any(|group| column.has_compared_range(group.order));
+        let day_column = record.settings.day_column.as_deref();
+        let is_compared =
+            |column: &&TableColumn| groups.iter().any(|group| column.has_compared_range(group.order, day_column));
         let columns = state.columns.iter().filter(is_compared).cloned().collect();
         state.check_deliveries(
             &groups,

@@ -147,7 +147,7 @@ impl Catalog {
             *record = Arc::new(self.convert_table(record).await?.into_owned());
             let mut state = self.load_files(record, &[]).await?.load_state().await?;
             // An earlier listing would lack the sources of the parts that were added since.
-            let column_indices = state.list_promotion_columns(selection);
+            let column_indices = state.list_promotion_columns(selection, record.settings.day_column.as_deref());
             let (objects, files) = futures::try_join!(
                 self.list_table_objects(&record.url, &state),
                 self.load_files(record, &column_indices)

@@ -35,7 +35,8 @@ impl Catalog {
         rows: SelectedRows,
     ) -> Result<PlannedDeletion<'a>> {
         let order = record.settings.order.clone().unwrap_or_default();
-        let column_indices = record.columns.iter().positions(|column| column.has_remembered_range(&order));
+        let day_column = record.settings.day_column.as_deref();
+        let column_indices = record.columns.iter().positions(|column| column.has_remembered_range(&order, day_column));
         let files = self.load_files(record, &column_indices.collect_vec()).await?;
         let state = files.load_state().await?;
         // That refresh decides again which files are base files.

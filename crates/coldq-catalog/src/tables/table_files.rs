@@ -89,6 +89,7 @@ impl TableFiles<'_> {
             columns: self.column_indices.iter().map(|&index| self.table.record.columns[index].clone()).collect(),
             containers: self.statistics.clone(),
             indices: self.iterate_files().map(|file| file.key.clone()).zip(0..).collect(),
+            day_column: self.table.record.settings.day_column.clone(),
         }
     }
 

@@ -198,10 +198,17 @@ impl TableRefresh {
         let mut record = builder.build_record(catalog.store.as_ref()).await?;
         let order = state.get_order(&settings);
         if let Some(name) = &choices.day_column {
-            settings.day_column = Some(next.resolve_day_column(name, &order)?);
+            settings.day_column = Some(next.resolve_day_column(name, &order, settings.day_column.as_deref())?);
         }
-        let statistics =
-            catalog.load_refresh_statistics(&plan.decisions, converted.as_deref(), (&record, &next), &order).await?;
+        let statistics = catalog
+            .load_refresh_statistics(
+                &plan.decisions,
+                converted.as_deref(),
+                (&record, &next),
+                &order,
+                settings.day_column.as_deref(),
+            )
+            .await?;
         plan.decisions.check_decisions(&state, &mut next, &settings, &statistics)?;
 
         settings.untyped_columns = if listing.candidates.is_some() { next.list_untyped_columns()? } else { Vec::new() };

@@ -195,8 +195,9 @@ impl Catalog {
         state: &TableState,
         restored_originals: &RestoredOriginals,
     ) -> Result<Vec<RememberedFiles>> {
-        let has_range =
-            |column: &TableColumn| state.promoted_parts.iter().any(|part| column.has_remembered_range(&part.order));
+        let has_range = |column: &TableColumn| {
+            state.promoted_parts.iter().any(|part| column.has_remembered_range(&part.order, None))
+        };
         let column_indices = state.columns.iter().positions(has_range).collect_vec();
         let columns = column_indices.iter().map(|&index| state.columns[index].clone()).collect();
         let statistics =

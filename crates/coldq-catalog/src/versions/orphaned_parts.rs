@@ -60,7 +60,7 @@ impl Catalog {
         let parts = state.parts.iter().enumerate().filter(|(_, part)| is_orphaned(part));
         let deleted_sources: HashMap<_, _> = parts.map(|(index, part)| (index, list_deleted_sources(part))).collect();
 
-        let column_indices = state.list_promotion_columns(&PartSelection::All);
+        let column_indices = state.list_promotion_columns(&PartSelection::All, table.settings.day_column.as_deref());
         let statistics = self.load_files(&table, &column_indices).await?.index_statistics();
         let new_objects = state.list_related_new_objects(&table.url, &deleted_sources, &objects, &table.settings)?;
         let is_readable = |object: &&ObjectSummary| object.storage_class != StorageClass::Archived;

@@ -1,12 +1,13 @@
 //! Finds the column that says to which day a file belongs. It depends only on the table, never on the compared files.
 //!
-//! Invariant: a column is excluded only by the user's choice, by a name that has no other reading, or by the stored order.
-//! If several remain, files that overlap in any of them are related. So an ambiguity causes an error, which names the
-//! columns and `--day-column`, and never a wrong row.
+//! Invariant: a column is excluded only by the user's choice, or by a directory such as `date=`. If several columns or
+//! directory keys remain, files that overlap in any of them are related, and so are files whose range is unknown. So an
+//! ambiguity causes an error, which names the columns and `--day-column`.
 
 use arrow::datatypes::DataType;
 use itertools::Itertools;
 
+use super::overlap::DATE_NUMBERS;
 use super::{TableOrder, TableState};
 use crate::columns::hive::find_directory_value;
 use crate::tables::table::find_column;
@@ -21,6 +22,9 @@ const EVENT_PREFIXES: [&str; 6] = ["", "trade", "trading", "business", "session"
 /// The lengths of a day of the year, and of `20260105`.
 const MAX_ORDINAL_LENGTH: usize = 3;
 const MAX_DATE_LENGTH: usize = 8;
+const YEAR_LENGTH: usize = 4;
+/// A year, a month and a day.
+const CALENDAR_COLUMN_COUNT: usize = 3;
 
 pub(super) struct DayColumns<'a> {
     /// All columns of the table.
@@ -28,6 +32,10 @@ pub(super) struct DayColumns<'a> {
     pub order: &'a TableOrder,
     /// The day column, or each column that may be it.
     pub candidates: Vec<&'a TableColumn>,
+    /// The other directory keys with digits, unless the day column is known. They only relate more files.
+    pub directory_columns: Vec<&'a TableColumn>,
+    /// True if the values of `directory_columns` may spell a date, as in `asof=20260105/` or `yyyy=2026/mm=01/dd=05/`.
+    pub has_calendar_directories: bool,
     /// True if `--day-column` has named the only candidate.
     pub is_declared: bool,
     /// The directories whose values only number the days of a month or a year.
@@ -71,6 +79,12 @@ impl TableColumn {
             || self.partitions_table(order) && self.strip_last_word(&DAY_WORDS).is_some()
     }
 
+    /// Returns true for an integer or text column with a name such as `date`, `trade_day` or `tradedate`.
+    pub(super) fn may_have_encoded_days(&self) -> bool {
+        (self.data_type.is_integer() || self.data_type.is_string())
+            && (self.strip_last_word(&DAY_WORDS).is_some() || self.name.to_ascii_lowercase().ends_with("date"))
+    }
+
     /// Returns true for a name such as `ts`, `sip_timestamp` or `ts_event`.
     pub(super) fn has_time_name(&self) -> bool {
         self.strip_last_word(&TIME_WORDS).is_some() || self.name.split('_').any(|word| is_one_of(word, &TIME_WORDS))
@@ -87,30 +101,57 @@ fn list_time_columns<'a>(columns: &'a [TableColumn], order: &TableOrder) -> Vec<
     // Beside a date, an epoch time only relates more files. By itself, `load_time` would hide a redelivery.
     let has_other_days = columns.iter().any(|column| column.has_days(order));
     let has_epoch_times = |column: &TableColumn| {
+        let is_event_word = |word| is_one_of(word, &TIME_WORDS) || is_one_of(word, &EVENT_PREFIXES);
+        let has_event_name = column.has_event_name(&TIME_WORDS) || column.name.split('_').all(is_event_word);
         column.may_have_epoch_times(order)
             && column.strip_last_word(&["id"]).is_none()
-            && (has_other_days || column.is_named_in(&order.sort_columns) || column.has_event_name(&TIME_WORDS))
+            && (has_other_days || column.is_named_in(&order.sort_columns) || has_event_name)
     };
-    columns.iter().filter(|column| column.has_days(order) || has_epoch_times(column)).collect()
+    let has_times = |column: &TableColumn| column.has_days(order) || has_epoch_times(column);
+    // The same holds for `load_date` as an integer or as text.
+    let has_other_times = columns.iter().any(has_times);
+    let has_encoded_days =
+        |column: &TableColumn| has_other_times && !column.is_partition && column.may_have_encoded_days();
+    columns.iter().filter(|column| has_times(column) || has_encoded_days(column)).collect()
 }
 
 impl TableState {
-    /// Returns the name that the table stores for `--day-column NAME`.
-    pub(crate) fn resolve_day_column(&self, name: &str, order: &TableOrder) -> Result<String> {
-        let column = find_column(&self.columns, name).filter(|column| column.has_remembered_range(order));
-        column.map(|column| column.name.clone()).ok_or_else(|| {
-            let columns = self.columns.iter().filter(|column| column.has_remembered_range(order));
-            let valid_names = columns.map(|column| column.name.clone()).collect();
+    /// Returns the name that the table stores for `--day-column NAME`. `stored_name` is its earlier choice.
+    pub(crate) fn resolve_day_column(
+        &self,
+        name: &str,
+        order: &TableOrder,
+        stored_name: Option<&str>,
+    ) -> Result<String> {
+        let is_valid = |column: &&TableColumn| column.has_remembered_range(order, stored_name);
+        find_column(&self.columns, name).filter(is_valid).map(|column| column.name.clone()).ok_or_else(|| {
+            let valid_names = self.columns.iter().filter(is_valid).map(|column| column.name.clone()).collect();
             CatalogError::InvalidDayColumn { name: name.to_owned(), valid_names }
         })
     }
 
-    /// Returns true if each directory of `column` has a number of at most `max_length` digits.
-    fn has_numeric_directories(&self, column: &TableColumn, max_length: usize) -> bool {
+    /// Returns the values of `column` in the directories of the listed and the remembered files.
+    fn iterate_directory_values<'a>(&'a self, column: &'a TableColumn) -> impl Iterator<Item = &'a str> {
         let keys = self.iterate_listed_files().map(|file| &file.key);
         let keys = keys.chain(self.iterate_remembered_files().map(|file| &file.key));
-        let mut values = keys.filter_map(|key| find_directory_value(key, &column.name));
+        keys.filter_map(|key| find_directory_value(key, &column.name))
+    }
+
+    /// Returns true if each directory of `column` has a number of at most `max_length` digits.
+    fn has_numeric_directories(&self, column: &TableColumn, max_length: usize) -> bool {
+        let mut values = self.iterate_directory_values(column);
         column.is_partition && values.all(|value| value.len() <= max_length && value.parse::<u64>().is_ok())
+    }
+
+    /// Returns true if one of `columns` has a value such as `20260105`, or if they may be a year, a month and a day.
+    fn has_calendar_directories(&self, columns: &[&TableColumn]) -> bool {
+        let starts_with_date = |value: &str| {
+            let digits: String = value.chars().filter(char::is_ascii_digit).take(MAX_DATE_LENGTH).collect();
+            digits.parse().is_ok_and(|number| DATE_NUMBERS.contains(&number))
+        };
+        let short_columns = self.columns.iter().filter(|column| self.has_numeric_directories(column, YEAR_LENGTH));
+        columns.iter().any(|column| self.iterate_directory_values(column).any(starts_with_date))
+            || !columns.is_empty() && short_columns.count() >= CALENDAR_COLUMN_COUNT
     }
 }
 
@@ -122,32 +163,36 @@ impl<'a> DayColumns<'a> {
         order: &'a TableOrder,
         declared_name: Option<&str>,
     ) -> Self {
-        let declared_column = declared_name
-            .and_then(|name| find_column(columns, name))
-            .filter(|column| column.has_remembered_range(order));
+        let declared_column = declared_name.and_then(|name| find_column(columns, name));
         // Other text, such as `2026-1-5-09`, may divide a day.
-        let is_named_day = |column: &&TableColumn| {
-            column.has_event_name(&DAY_WORDS)
-                && (column.data_type == DataType::Date32
-                    || column.partitions_table(order)
-                        && (!column.data_type.is_string() || state.has_numeric_directories(column, MAX_DATE_LENGTH)))
+        let is_day_directory = |column: &&TableColumn| {
+            column.is_partition
+                && column.has_event_name(&DAY_WORDS)
+                && (!column.data_type.is_string() || state.has_numeric_directories(column, MAX_DATE_LENGTH))
         };
-        let mut candidates = declared_column.into_iter().collect_vec();
+        let (mut candidates, mut directory_columns) = (declared_column.into_iter().collect_vec(), Vec::new());
         if candidates.is_empty() {
-            candidates.extend(columns.iter().filter(is_named_day));
+            candidates.extend(columns.iter().filter(is_day_directory));
         }
         if candidates.is_empty() {
-            // An order that ends in a timestamp has the event's time. One that ends in a strike may have only an expiry.
-            let last_column = order.sort_columns.last().and_then(|name| find_column(columns, name));
-            let has_event_time = last_column.is_some_and(|column| matches!(column.data_type, DataType::Timestamp(..)));
-            let is_excluded = |column: &TableColumn| {
-                has_event_time && !column.partitions_table(order) && !column.is_named_in(&order.sort_columns)
-            };
-            candidates.extend(list_time_columns(columns, order).into_iter().filter(|column| !is_excluded(column)));
+            candidates = list_time_columns(columns, order);
+            let has_digit = |value: &str| value.bytes().any(|byte| byte.is_ascii_digit());
+            directory_columns.extend(columns.iter().filter(|column| {
+                column.is_partition
+                    && !candidates.contains(column)
+                    && state.iterate_directory_values(column).any(has_digit)
+            }));
         }
         let is_ordinal = |column: &&TableColumn| state.has_numeric_directories(column, MAX_ORDINAL_LENGTH);
-        let ordinal_columns = candidates.iter().copied().filter(is_ordinal).collect();
-        Self { columns, order, candidates, is_declared: declared_column.is_some(), ordinal_columns }
+        Self {
+            columns,
+            order,
+            ordinal_columns: candidates.iter().copied().filter(is_ordinal).collect(),
+            candidates,
+            has_calendar_directories: state.has_calendar_directories(&directory_columns),
+            directory_columns,
+            is_declared: declared_column.is_some(),
+        }
     }
 
     /// Returns the partition column `candidate`, with the year and the month that it needs to name a day.
@@ -168,8 +213,16 @@ impl<'a> DayColumns<'a> {
             .collect()
     }
 
-    /// Returns the names of the candidates, unless there is exactly one.
+    /// Returns the names of the columns that may have the day, unless the user has chosen one or only one shows it.
     pub fn list_ambiguous_names(&self) -> Option<Vec<String>> {
-        (self.candidates.len() != 1).then(|| self.candidates.iter().map(|column| column.name.clone()).collect())
+        if self.candidates.is_empty() {
+            return Some(Vec::new());
+        }
+        let names = self.candidates.iter().chain(&self.directory_columns).map(|column| column.name.clone());
+        // `day=5/` repeats each month.
+        let is_incomplete =
+            |&column: &&'a TableColumn| self.list_calendar_columns(column).len() < CALENDAR_COLUMN_COUNT;
+        let is_ambiguous = names.clone().count() > 1 || self.ordinal_columns.iter().any(is_incomplete);
+        (is_ambiguous && !self.is_declared).then(|| names.collect())
     }
 }

@@ -91,6 +91,7 @@ impl<'a> PendingDecisions<'a> {
         let (row_rule, day_rule) = (OverlapRule::for_rows(&days), DayRule::new(&days));
         let (mut accepted_keys, mut repeating_keys) = (Vec::new(), Vec::new());
         if needs_next_statistics {
+            next.complete_remembered_ranges(&days, &statistics.next_scan_list)?;
             // A returned file's bitmap keeps out its own deleted rows, but others may have been promoted in its absence.
             let has_returned_files = !self.returned_keys.is_empty() || !self.accepted_returned_keys.is_empty();
             let retired_state =
@@ -117,7 +118,7 @@ impl<'a> PendingDecisions<'a> {
                     added_keys: files.iter().map(|file| file.key.clone()).collect(),
                     row_count: files.iter().map(|file| file.row_count).sum(),
                     retired_keys: retired_keys.into_iter().sorted().dedup().collect(),
-                    day_columns: days.list_ambiguous_names().filter(|names| !names.is_empty()),
+                    day_columns: days.list_ambiguous_names(),
                 });
             }
         }

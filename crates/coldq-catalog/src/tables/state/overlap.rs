@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Scalar, make_comparator};
+use arrow::array::{Array, ArrayRef, AsArray, Scalar, make_comparator, new_null_array};
 use arrow::compute::kernels::cmp::{lt, lt_eq};
 use arrow::compute::{SortOptions, or_kleene};
 use arrow::datatypes::{DataType, Date32Type, Int64Type};
@@ -19,13 +19,13 @@ use crate::{ColumnStatistics, Containers, Result, TableColumn, TableOrder, decod
 
 /// The seconds from September 2001 to 2100.
 const EPOCH_SECONDS: Range<i64> = 1_000_000_000..4_102_444_800;
-const DATE_NUMBERS: Range<i64> = 20_000_101..21_000_000;
+pub(super) const DATE_NUMBERS: Range<i64> = 20_000_101..21_000_000;
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct ColumnRange {
     #[prost(string, tag = "1")]
     name: String,
-    /// The minimum and the maximum, each an array of one value that is not null.
+    /// The minimum and the maximum, each an array of one value. They are null if the files have no value.
     #[prost(bytes = "bytes", tag = "2")]
     bounds: Bytes,
     #[prost(bool, tag = "3")]
@@ -39,6 +39,8 @@ pub(crate) struct FileStatistics {
     pub containers: Containers,
     /// The index of each file's container, by key.
     pub indices: HashMap<String, u32>,
+    /// The table's stored `--day-column`, whose range [`Self::compute_ranges`] keeps under any order.
+    pub day_column: Option<String>,
 }
 
 /// Files in an order, each with one container of statistics.
@@ -50,7 +52,8 @@ pub(super) struct ComparedFiles<'a> {
 }
 
 /// The columns in which two files are compared. They overlap if they do in all of `required_columns`, and in one of
-/// `alternative_columns` that has values in both. If there is none, `fallback_columns` take their place.
+/// `alternative_columns` that may have values in both. If there is none, `fallback_columns` take their place. An unknown
+/// range overlaps every other.
 #[derive(Default)]
 pub(super) struct OverlapRule<'a> {
     required_columns: Vec<&'a TableColumn>,
@@ -85,16 +88,18 @@ impl TableColumn {
     }
 
     /// Returns true if a table remembers this column's range in the sources of a part with `order`.
-    pub(crate) fn has_remembered_range(&self, order: &TableOrder) -> bool {
+    pub(crate) fn has_remembered_range(&self, order: &TableOrder, day_column: Option<&str>) -> bool {
         self.partitions_table(order)
+            || day_column.is_some_and(|name| name.eq_ignore_ascii_case(&self.name))
+            || self.may_have_encoded_days()
             || is_date_or_timestamp(&self.data_type)
             || self.is_leading_sort_column(order)
             || self.may_have_epoch_times(order)
     }
 
     /// Returns true if the sources of a part with `order` are compared in this column.
-    pub(crate) fn has_compared_range(&self, order: &TableOrder) -> bool {
-        self.has_remembered_range(order) || self.is_named_in(&order.sort_columns)
+    pub(crate) fn has_compared_range(&self, order: &TableOrder, day_column: Option<&str>) -> bool {
+        self.has_remembered_range(order, day_column) || self.is_named_in(&order.sort_columns)
     }
 }
 
@@ -133,10 +138,15 @@ impl FileStatistics {
         }
         let (sort_comparisons, other_comparisons): (Vec<_>, Vec<_>) =
             comparisons.into_iter().partition(|(column, ..)| column.is_named_in(&order.sort_columns));
-        let mut time_comparisons = other_comparisons.iter().filter(|(column, ..)| !column.partitions_table(order));
-        // A load time differs between deliveries too, so all times must differ.
+        let time_comparisons = other_comparisons.iter().filter(|(column, ..)| !column.partitions_table(order));
+        // A load time differs between deliveries too, so all times must differ, or all that vary within a file.
+        let varying_comparisons = (time_comparisons.clone())
+            .filter(|(_, compare, _)| compare(left, left).is_gt() || compare(right, right).is_gt());
         let differs_elsewhere = match sort_comparisons.len() {
-            1 => time_comparisons.clone().next().is_some() && time_comparisons.all(|(.., is_equal)| !is_equal),
+            1 => {
+                time_comparisons.map(|(.., is_equal)| *is_equal).all_equal_value() == Ok(false)
+                    || varying_comparisons.map(|(.., is_equal)| *is_equal).all_equal_value() == Ok(false)
+            }
             _ => sort_comparisons.iter().filter(|(.., is_equal)| !is_equal).count() > 1,
         };
         sort_comparisons.iter().any(|(_, compare, _)| {
@@ -155,7 +165,8 @@ impl FileStatistics {
             for bounds in [&statistics.minimums, &statistics.maximums] {
                 let bound = cast_or_null(&convert_to_partition_values(&bounds.slice(index, 1))?, &DataType::Int64)?;
                 let number = bound.as_primitive::<Int64Type>().iter().flatten().next();
-                dates.push(if column.has_days(days.order) { number } else { number.and_then(convert_epoch_time) });
+                let has_days = column.has_days(days.order) || column.may_have_encoded_days();
+                dates.push(if has_days { number } else { number.and_then(convert_epoch_time) });
             }
         }
         Ok(dates)
@@ -167,7 +178,7 @@ impl FileStatistics {
         keys: impl Iterator<Item = &'a str>,
         order: &TableOrder,
     ) -> Result<Vec<ColumnRange>> {
-        self.compute_column_ranges(keys, |column| column.has_remembered_range(order))
+        self.compute_column_ranges(keys, |column| column.has_remembered_range(order, self.day_column.as_deref()))
     }
 
     pub(super) fn compute_column_ranges<'a>(
@@ -176,9 +187,13 @@ impl FileStatistics {
         is_selected: impl Fn(&TableColumn) -> bool,
     ) -> Result<Vec<ColumnRange>> {
         let containers = self.containers.take_containers(&keys.map(|key| self.indices[key]).collect_vec())?;
-        let mut ranges = Vec::new();
+        let (row_count, mut ranges) = (containers.row_counts.iter().sum::<u64>(), Vec::new());
         for (column, merged) in self.columns.iter().zip(containers.merge_all()?.columns) {
-            if is_selected(column) && merged.minimums.is_valid(0) && merged.maximums.is_valid(0) {
+            if !is_selected(column) {
+                continue;
+            } else if merged.null_counts.is_valid(0) && merged.null_counts.value(0) == row_count {
+                ranges.push(ColumnRange::create_empty(column)?);
+            } else if merged.minimums.is_valid(0) && merged.maximums.is_valid(0) {
                 let may_have_nulls = may_have_nulls(&merged, 0);
                 let bounds = encode_arrays(vec![merged.minimums, merged.maximums])?.into();
                 ranges.push(ColumnRange { name: column.name.clone(), bounds, may_have_nulls });
@@ -189,9 +204,19 @@ impl FileStatistics {
 }
 
 impl ColumnRange {
+    /// For files without a value in `column`.
+    pub(super) fn create_empty(column: &TableColumn) -> Result<Self> {
+        let bounds = encode_arrays(vec![new_null_array(&column.data_type, 1); 2])?.into();
+        Ok(Self { name: column.name.clone(), bounds, may_have_nulls: true })
+    }
+
+    fn has_values(&self) -> Result<bool> {
+        Ok(decode_arrays(&self.bounds)?[0].logical_null_count() == 0)
+    }
+
     fn has_epoch_times(&self) -> Result<bool> {
-        let minimum = cast_or_null(&decode_arrays(&self.bounds)?[0], &DataType::Int64)?;
-        Ok(minimum.as_primitive::<Int64Type>().iter().flatten().any(|value| convert_epoch_time(value).is_some()))
+        let bounds = decode_arrays(&self.bounds)?;
+        Ok(find_epoch_ranges(&bounds[0], &bounds[1])?[0])
     }
 
     /// Returns for each container in `statistics` true if none of its non-null values is in this range of `column`.
@@ -243,6 +268,14 @@ fn convert_epoch_time(time: i64) -> Option<i64> {
     seconds.find(|seconds| EPOCH_SECONDS.contains(seconds)).map(|seconds| seconds / 86_400)
 }
 
+/// Returns for each range true if one of its bounds is an epoch time or unknown. The other may be a placeholder, such as 0.
+fn find_epoch_ranges(minimums: &ArrayRef, maximums: &ArrayRef) -> Result<Vec<bool>> {
+    let (minimums, maximums) = (cast_or_null(minimums, &DataType::Int64)?, cast_or_null(maximums, &DataType::Int64)?);
+    let may_be_time = |bound: Option<i64>| bound.is_none_or(|bound| convert_epoch_time(bound).is_some());
+    let ranges = minimums.as_primitive::<Int64Type>().iter().zip(maximums.as_primitive::<Int64Type>());
+    Ok(ranges.map(|(minimum, maximum)| may_be_time(minimum) || may_be_time(maximum)).collect())
+}
+
 /// Returns one number for all values of `column` in a day. A directory may have an hour after its date: `dt=2026010509`.
 fn convert_number_to_day(column: &TableColumn, number: i64) -> i64 {
     let mut dates = (1..4).map(|exponent| number / 100_i64.pow(exponent));
@@ -250,7 +283,7 @@ fn convert_number_to_day(column: &TableColumn, number: i64) -> i64 {
     date.or_else(|| convert_epoch_time(number)).unwrap_or(number)
 }
 
-fn find_range<'a>(ranges: &'a [ColumnRange], column: &TableColumn) -> Option<&'a ColumnRange> {
+pub(super) fn find_range<'a>(ranges: &'a [ColumnRange], column: &TableColumn) -> Option<&'a ColumnRange> {
     ranges.iter().find(|range| range.name.eq_ignore_ascii_case(&column.name))
 }
 
@@ -276,6 +309,7 @@ impl<'a> DayRule<'a> {
             let rule = OverlapRule::for_alternatives(days, other_columns);
             rules.push(OverlapRule { is_unknown_disjoint: !may_be_unknown, ..rule });
         }
+        rules.extend(days.directory_columns.iter().copied().map(create_rule));
         Self(rules.into_iter().map(|rule| OverlapRule { compares_dates: true, ..rule }).collect())
     }
 
@@ -312,7 +346,7 @@ impl<'a> OverlapRule<'a> {
                 || is_date_or_timestamp(&column.data_type) && column.is_named_in(&order.sort_columns)
         };
         let mut required_columns = columns.iter().filter(is_required).collect_vec();
-        if candidates.iter().any(is_required) {
+        if candidates.iter().any(is_required) || days.has_calendar_directories {
             return Self { required_columns, ..Self::default() };
         } else if required_columns.is_empty() && !days.is_declared && !candidates.iter().any(|day| day.has_days(order))
         {
@@ -331,15 +365,51 @@ impl<'a> OverlapRule<'a> {
     /// For files that may have the same bytes, in any directories. Returns `None` unless `ranges` has a time that files
     /// store, since the next day's file may then differ only in its directory.
     pub fn for_copies(columns: &'a [TableColumn], ranges: &[ColumnRange]) -> Option<Self> {
-        let is_compared = |column: &&TableColumn| {
+        let has_stored_times = |column: &&TableColumn| {
             let has_times = |range: &ColumnRange| {
-                is_date_or_timestamp(&column.data_type)
-                    || column.data_type.is_integer() && range.has_epoch_times().unwrap_or(false)
+                range.has_values().unwrap_or(false)
+                    && (is_date_or_timestamp(&column.data_type)
+                        || column.data_type.is_integer() && range.has_epoch_times().unwrap_or(false))
             };
-            !column.is_partition && find_range(ranges, column).is_some_and(has_times)
+            find_range(ranges, column).is_some_and(has_times)
         };
-        let required_columns = columns.iter().filter(is_compared).collect_vec();
-        (!required_columns.is_empty()).then(|| Self { required_columns, ..Self::default() })
+        let required_columns = columns.iter().filter(|column| !column.is_partition).collect_vec();
+        required_columns.iter().any(has_stored_times).then(|| Self { required_columns, ..Self::default() })
+    }
+
+    /// Returns for each of `files` whether it may overlap `ranges` in `column`, or `None` if `column` is no evidence.
+    fn compare_alternative(
+        &self,
+        column: &TableColumn,
+        is_declared: bool,
+        ranges: &[ColumnRange],
+        files: &ComparedFiles<'_>,
+    ) -> Result<Vec<Option<bool>>> {
+        let (range, file_count) = (find_range(ranges, column), files.keys.len());
+        // Any other integer, such as the number of a symbol, overlaps on every day.
+        let needs_epoch_times = !is_declared && column.data_type.is_integer() && !column.may_have_encoded_days();
+        if let Some(range) = range
+            && (!range.has_values()? || needs_epoch_times && !range.has_epoch_times()?)
+        {
+            return Ok(vec![None; file_count]);
+        }
+        let Some(statistics) = files.find_statistics(column) else { return Ok(vec![Some(true); file_count]) };
+        let overlaps = match range {
+            Some(range) => {
+                let is_disjoint = range.find_disjoint_containers(column, statistics, self.compares_dates)?;
+                is_disjoint.into_iter().map(|is_disjoint| Some(!is_disjoint)).collect()
+            }
+            None if needs_epoch_times => {
+                let has_times = find_epoch_ranges(&statistics.minimums, &statistics.maximums)?;
+                has_times.into_iter().map(|has_times| has_times.then_some(true)).collect()
+            }
+            None => vec![Some(true); file_count],
+        };
+        let has_values = |index: usize| {
+            statistics.null_counts.is_null(index)
+                || statistics.null_counts.value(index) < files.containers.row_counts[index]
+        };
+        Ok(overlaps.into_iter().enumerate().map(|(index, overlaps)| overlaps.filter(|_| has_values(index))).collect())
     }
 
     /// Returns the indices of those `files` that overlap `ranges`.
@@ -355,18 +425,10 @@ impl<'a> OverlapRule<'a> {
         let mut has_overlap = vec![None; files.keys.len()];
         for (columns, is_declared) in [(&self.alternative_columns, self.is_declared), (&self.fallback_columns, false)] {
             let undecided_indices = indices.iter().copied().filter(|&index| has_overlap[index].is_none()).collect_vec();
-            for (column, range, statistics) in columns.iter().filter_map(find_both) {
-                // Any other integer, such as the number of a symbol, overlaps on every day.
-                if !is_declared && statistics.minimums.data_type().is_integer() && !range.has_epoch_times()? {
-                    continue;
-                }
-                let is_disjoint = range.find_disjoint_containers(column, statistics, self.compares_dates)?;
-                let has_values = |index: usize| {
-                    statistics.null_counts.is_null(index)
-                        || statistics.null_counts.value(index) < files.containers.row_counts[index]
-                };
-                for &index in undecided_indices.iter().filter(|&&index| has_values(index)) {
-                    has_overlap[index] = has_overlap[index].max(Some(!is_disjoint[index]));
+            for column in columns.iter().filter(|_| !undecided_indices.is_empty()) {
+                let overlaps = self.compare_alternative(column, is_declared, ranges, files)?;
+                for &index in &undecided_indices {
+                    has_overlap[index] = has_overlap[index].max(overlaps[index]);
                 }
             }
         }

@@ -77,10 +77,10 @@ impl FileStatistics {
 
 impl TableState {
     /// Returns the indices of the columns whose statistics a promotion of `selection` needs.
-    pub(crate) fn list_promotion_columns(&self, selection: &PartSelection) -> Vec<usize> {
+    pub(crate) fn list_promotion_columns(&self, selection: &PartSelection, day_column: Option<&str>) -> Vec<usize> {
         let partitions = if let PartSelection::Partitions(partitions) = selection { &partitions[..] } else { &[] };
         let is_needed = |column: &TableColumn| {
-            self.parts.iter().any(|part| column.has_remembered_range(&part.order))
+            self.parts.iter().any(|part| column.has_remembered_range(&part.order, day_column))
                 || partitions.iter().any(|(name, _)| name.eq_ignore_ascii_case(&column.name))
         };
         self.columns.iter().positions(is_needed).collect()

@@ -5,10 +5,12 @@ use std::collections::{HashMap, HashSet};
 use arrow::array::Array;
 use arrow::util::display::array_value_to_string;
 use bytes::Bytes;
+use itertools::Itertools;
 
-use super::overlap::ColumnRange;
-use super::{TableState, index_by_key};
-use crate::{DataFile, IndexedFile, TableColumn};
+use super::day_columns::DayColumns;
+use super::overlap::{ColumnRange, find_range};
+use super::{FileStatistics, TableState, index_by_key, iterate_keys};
+use crate::{DataFile, FileLayout, IndexedFile, Result, TableColumn};
 
 /// Files of one part or partition that one command retired or deleted rows of, or files that it retired by name. A table
 /// has these groups in the order of those commands.
@@ -110,6 +112,71 @@ impl TableState {
             }
         }
         versions
+    }
+
+    /// An unknown range overlaps each new file. So this adds the candidates' ranges that were not remembered, if the files
+    /// lack the column or the scan list, which `statistics` describes, still has all their values.
+    pub(super) fn complete_remembered_ranges(
+        &mut self,
+        days: &DayColumns<'_>,
+        statistics: &FileStatistics,
+    ) -> Result<()> {
+        let mut incomplete_ranges = Vec::new();
+        for (index, group) in self.remembered_files.iter().enumerate().filter(|(_, group)| !group.is_ignored) {
+            let columns = days.candidates.iter().filter(|column| !column.is_partition);
+            let columns = columns.filter(|column| find_range(&group.ranges, column).is_none());
+            incomplete_ranges.extend(columns.map(|&column| (index, column)));
+        }
+        if incomplete_ranges.is_empty() {
+            return Ok(());
+        }
+        let (base_files, part_indices) = (index_by_key(&self.base_files), self.index_parts_by_source());
+        // A part lacks the deleted rows of its sources.
+        let list_scanned_keys = |key: &String| match (base_files.get(key.as_str())?, part_indices.get(key.as_str())) {
+            (indexed, None) => Some(vec![indexed.file.key.as_str()]),
+            (indexed, Some(&index)) => {
+                indexed.file.deleted_rows.is_none().then(|| iterate_keys(&self.parts[index].files).collect_vec())
+            }
+        };
+        let (intact_sources, mut layouts, mut base_keys) = (self.list_intact_sources(), HashMap::new(), HashMap::new());
+        for IndexedFile { file, layout, .. } in &self.base_files {
+            layouts.insert(file.get_version(), layout);
+            base_keys.insert(file.get_version(), std::slice::from_ref(&file.key));
+        }
+        for part in &self.promoted_parts {
+            for IndexedFile { file, layout, .. } in &part.sources {
+                layouts.insert(file.get_version(), layout);
+                if intact_sources.contains(&file.get_version()) && !part.file_keys.is_empty() {
+                    base_keys.insert(file.get_version(), &part.file_keys[..]);
+                }
+            }
+        }
+        let decoded_layouts: HashMap<_, _> =
+            layouts.values().unique().filter_map(|&layout| Some((layout, FileLayout::decode(layout).ok()?))).collect();
+        let mut new_ranges = Vec::new();
+        for (index, column) in incomplete_ranges {
+            let versions = self.remembered_files[index].files.iter().map(RememberedFile::get_version);
+            let lacks_column = |version| {
+                let layout = layouts.get(&version).and_then(|layout| decoded_layouts.get(layout));
+                layout.is_some_and(|layout| {
+                    let stored = layout.find_column(&column.name).map(|index| &layout.columns[index]);
+                    stored.is_none_or(|stored| stored.stored_type.is_null())
+                })
+            };
+            let key_lists: Option<Vec<_>> = versions.clone().map(|version| base_keys.get(&version)).collect();
+            let keys = key_lists.into_iter().flatten().unique().copied().flatten();
+            let keys = keys.map(list_scanned_keys).collect::<Option<Vec<_>>>().unwrap_or_default().concat();
+            if versions.clone().all(lacks_column) {
+                new_ranges.push((index, ColumnRange::create_empty(column)?));
+            } else if !keys.is_empty() && keys.iter().all(|&key| statistics.indices.contains_key(key)) {
+                let ranges = statistics.compute_column_ranges(keys.into_iter(), |other| other.name == column.name)?;
+                new_ranges.extend(ranges.into_iter().map(|range| (index, range)));
+            }
+        }
+        for (index, range) in new_ranges {
+            self.remembered_files[index].ranges.push(range);
+        }
+        Ok(())
     }
 
     /// `has_deletions` is true if a `DELETE` has ever changed the table.

@@ -165,6 +165,7 @@ impl Model {
         let containers =
             [Containers::create_empty([&column.data_type])].into_iter().chain(files.iter().map(describe_file));
         FileStatistics {
+            day_column: None,
             columns: vec![column.clone()],
             containers: Containers::concatenate(&containers.collect_vec()).unwrap(),
             indices: files.iter().map(|(key, _)| key.clone()).zip(0..).collect(),
