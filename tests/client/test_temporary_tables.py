@@ -34,6 +34,8 @@ def test_text_beside_an_untyped_null_of_a_temporary_table_stays_text(connection)
         ("if(i = 1, NULL, [NULL, NULL])", "c[1]"),
         ("if(i = 1, NULL, {'a': NULL, 'b': i})", "c.a"),
         ("{'a': [[NULL]], 'b': to_days(i::INTEGER)}", "c.a[1][1]"),
+        ("{'a': NULL, 'b': to_days(i::INTEGER)}", "c.a"),
+        ("MAP {to_days(1): NULL}", "c[to_days(1)]"),
         ("(NULL, i)", "c[1]"),
         ("if(i = 1, NULL, MAP {'a': NULL})", "c['a']"),
     ],
@@ -72,9 +74,51 @@ def test_aggregate_that_selects_untyped_nulls_is_untyped(connection, query):  # 
     assert connection.sql(sql).to_rows() == duckdb.connect().sql(sql).fetchall()
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT coalesce(quantile_disc(c, 0.5), '007'), coalesce(quantile(c, [0.5])[1], '007') FROM batch",
+        "SELECT coalesce(approx_top_k(c, 2)[1], '007'), coalesce(map_keys(histogram(c))[1], '007') FROM batch",
+        "SELECT coalesce(percentile_disc(0.5) WITHIN GROUP (ORDER BY c), '007') FROM batch",
+        "SELECT coalesce(mode() WITHIN GROUP (ORDER BY c), '007') FROM batch",
+        "SELECT coalesce(\"0\", '007') FROM (PIVOT batch ON i USING max(c))",
+        "PIVOT batch ON i USING first(c) + 1",
+        "SELECT count(*), count(b.i) FROM batch a ASOF LEFT JOIN batch b ON a.i >= b.c",
+        "SELECT count(*), count(b.i) FROM batch a ASOF LEFT JOIN batch b ON a.c::INTEGER < b.i",
+        "SELECT count(*) FROM batch a ASOF JOIN batch b USING (i, c)",
+        "SELECT sum(i) OVER (ORDER BY c RANGE 1 PRECEDING) FROM batch",
+        "SELECT sum(i) OVER (ORDER BY c GROUPS 1 PRECEDING) FROM batch",
+        "SELECT coalesce(lag(c) OVER (ORDER BY i), '007') FROM batch",
+        "SELECT i FROM batch QUALIFY first_value(c) OVER (ORDER BY i) IS NULL ORDER BY i",
+        "SELECT c + 1, count(*) FROM batch WHERE i < 0 GROUP BY ALL",
+        "SELECT list_transform([1], lambda x: x + c), try(i + c) FROM batch",
+        "SELECT -c, count(*) FROM batch WHERE i < 0 GROUP BY ALL",
+    ],
+)
+def test_operation_on_a_column_of_untyped_nulls_matches_duckdb(connection, query):  # noqa: F811
+    definition = "CREATE TEMP TABLE batch AS SELECT i, NULL AS c FROM range(3) t(i)"
+    expected_rows = duckdb.connect().sql(f"{definition}; {query}").fetchall()
+    assert connection.sql(f"{definition}; {query}").to_rows() == expected_rows
+    connection.sql(definition)
+    assert connection.sql(query).to_rows() == expected_rows
+
+
+def test_untyped_nulls_take_the_type_of_an_offset_default(connection):  # noqa: F811
+    connection.sql("CREATE TEMP TABLE batch AS SELECT i, NULL AS c FROM range(2) t(i)")
+    query = "SELECT lag(c, 1, 5) OVER w, lead(c, 1, 'x') OVER w FROM batch WINDOW w AS (ORDER BY i) ORDER BY i"
+    assert connection.sql(query).to_rows() == [(5, None), (None, "x")]
+
+
 def test_local_table_keeps_untyped_nulls(connection):  # noqa: F811
     tables = {"batch": pyarrow.table({"c": pyarrow.nulls(1)})}
     assert connection.sql("SELECT coalesce(c, '007') FROM batch", tables=tables).to_rows() == [("007",)]
+
+
+def test_local_table_keeps_nested_untyped_nulls(connection):  # noqa: F811
+    maps = pyarrow.array([[("a", None)]], pyarrow.map_(pyarrow.string(), pyarrow.null()))
+    tables = {"batch": pyarrow.table({"s": [{"a": None}], "m": maps})}
+    query = "SELECT coalesce(s.a, '007'), coalesce(m['a'], '007') FROM batch"
+    assert connection.sql(query, tables=tables).to_rows() == [("007", "007")]
 
 
 @pytest.mark.parametrize(
@@ -138,16 +182,37 @@ def run_beside_write(coldq, cloud, tmp_path):
         "SET VARIABLE v = (SELECT list(x) FROM t); CREATE OR REPLACE TABLE t AS SELECT unnest(getvariable('v')) AS x",
         "CREATE TEMP TABLE c AS FROM t; DELETE FROM t WHERE x NOT IN (FROM c)",
         "CREATE TEMP TABLE saved AS FROM t; DELETE FROM t",
+        "CREATE TEMP TABLE a AS FROM t; CREATE TEMP TABLE c AS FROM a; DROP TABLE a; DELETE FROM t",
+        "CREATE TEMP TABLE c AS FROM t; DROP TABLE IF EXISTS absent; DELETE FROM t WHERE x NOT IN (FROM c)",
+        "CREATE TEMP TABLE c AS FROM t; ATTACH '{prefix}' AS other; CREATE OR REPLACE TABLE t AS FROM c",
+        "CREATE TEMP TABLE c AS FROM t; COPY c TO '{prefix}/c.parquet'; DELETE FROM t",
+        "CREATE TEMP TABLE c AS FROM t; CREATE TABLE IF NOT EXISTS u (x INTEGER); DELETE FROM t",
+        "CREATE TEMP TABLE c AS FROM t; BEGIN; CREATE OR REPLACE TABLE t AS FROM c; COMMIT",
+        "CREATE TEMP TABLE c AS FROM t; BEGIN; DELETE FROM t; INSERT INTO t FROM c; COMMIT",
+        "CREATE TEMP TABLE c AS FROM t; BEGIN; DROP TABLE t; ROLLBACK; CREATE OR REPLACE TABLE t AS FROM c",
     ],
 )
-def test_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write, text):
+def test_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write, cloud, text):
+    text = text.format(prefix=f"s3://{cloud.bucket}/other-{uuid4().hex}")
     error, values = run_beside_write(text, "INSERT INTO t VALUES (7)")
     assert values == [0, 1, 7]
     assert "table `t` was changed" in error
 
 
-def test_deletion_fails_if_the_input_of_its_temporary_table_changes(run_beside_write):
-    text = "CREATE TEMP TABLE known AS FROM u; DELETE FROM t WHERE x NOT IN (FROM known)"
+@pytest.mark.xfail(strict=True, reason="a committed write ends the snapshot of the temporary tables before it")
+def test_second_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write):
+    text = "CREATE TEMP TABLE c AS FROM t; DROP TABLE u; CREATE OR REPLACE TABLE t AS FROM c"
+    assert run_beside_write(text, "INSERT INTO t VALUES (7)")[1] == [0, 1, 7]
+
+
+def test_insertion_reads_a_table_that_was_created_after_its_definition(run_beside_write):
+    text = "CREATE TEMP TABLE c AS FROM u; CREATE TABLE IF NOT EXISTS v (x INTEGER); INSERT INTO t FROM v"
+    assert run_beside_write(text, "CREATE TABLE v AS SELECT 7 AS x") == (None, [0, 1, 7])
+
+
+@pytest.mark.parametrize("template", ["{}", "BEGIN; {}; COMMIT"])
+def test_deletion_fails_if_the_input_of_its_temporary_table_changes(run_beside_write, template):
+    text = "CREATE TEMP TABLE known AS FROM u; " + template.format("DELETE FROM t WHERE x NOT IN (FROM known)")
     error, values = run_beside_write(text, "INSERT INTO u VALUES (1)")
     assert values == [0, 1]
     assert "table `u` was changed" in error
@@ -159,6 +224,11 @@ def test_deletion_fails_if_the_input_of_its_temporary_table_changes(run_beside_w
         ("CREATE TEMP TABLE c AS FROM t; INSERT INTO t FROM c", [0, 0, 1, 1, 7]),
         ("CREATE TEMP TABLE c AS FROM u; DELETE FROM t WHERE x IN (FROM c)", [1, 7]),
         ("CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t WHERE x = 0", [1, 7]),
+        (
+            "CREATE TEMP TABLE c AS FROM u; BEGIN; CREATE TABLE v AS FROM c; INSERT INTO v FROM v; COMMIT; "
+            "INSERT INTO t FROM v",
+            [0, 0, 0, 1, 7],
+        ),
     ],
 )
 def test_write_after_a_definition_commits_beside_an_independent_insertion(run_beside_write, text, expected_values):

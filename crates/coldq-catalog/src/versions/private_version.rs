@@ -96,6 +96,11 @@ impl PrivateVersion {
         self.reads.lock().add_reads(new_reads);
     }
 
+    /// Returns a version with the same snapshot and reads, and no changes.
+    pub fn copy_snapshot(&self) -> Self {
+        Self { snapshot: self.snapshot.clone(), edited_version: Mutex::default(), reads: self.get_reads().into() }
+    }
+
     pub fn get_reads(&self) -> ReadSet {
         self.reads.lock().clone()
     }

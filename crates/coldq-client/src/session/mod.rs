@@ -70,8 +70,8 @@ pub(crate) struct StatementContext<'a> {
     /// What `definitions` becomes if the transaction is rolled back.
     definitions_at_begin: Option<TemporaryDefinitions>,
     /// The versions that the temporary tables and variables since the text's last write have read. It is never committed.
-    /// It is `None` if there are none, and in a transaction.
-    definition_snapshot: Option<Arc<Transaction>>,
+    /// It is `None` if there are none. A transaction uses a copy instead, so this one remains after `ROLLBACK`.
+    pub definition_snapshot: Option<Arc<Transaction>>,
     has_one_statement: bool,
     /// False if `ATTACH` and `DETACH` hold only for the text.
     keeps_attachments: bool,
@@ -172,7 +172,8 @@ impl StatementContext<'_> {
     }
 
     fn find_definition_version(&self) -> Option<Arc<PrivateVersion>> {
-        Some(self.definition_snapshot.as_ref()?.get_version(self.connection.get_catalog_url()))
+        let snapshot = self.definition_snapshot.as_ref().filter(|_| self.connection.transaction.is_none())?;
+        Some(snapshot.get_version(self.connection.get_catalog_url()))
     }
 
     /// Returns the version that a write reads: that of the definitions before it, or else the latest.
@@ -412,9 +413,11 @@ impl Session {
             }
             let outlasts_text =
                 keeps_definitions || commands.iter().all(|(text, command)| command.get_query(text).is_none());
-            let is_definition = command.can_precede_query();
-            Box::pin(self.run_command(context, statement, command, outlasts_text)).await?;
-            context.definition_snapshot.take_if(|_| !is_definition);
+            let output = Box::pin(self.run_command(context, statement, command, outlasts_text)).await?;
+            // Later statements must read the text's own writes.
+            if matches!(output, StatementOutput::Change(Change { dataset_version: Some(_), .. })) {
+                context.definition_snapshot = None;
+            }
             context.start_statement(Instant::now())?;
         }
         let last_command = commands.pop_back().expect("the text has a statement");

@@ -74,6 +74,10 @@ impl Transaction {
         self.versions.lock().entry(catalog_url.clone()).or_default().clone()
     }
 
+    fn copy_snapshots(&self) -> BTreeMap<ObjectLocation, Arc<PrivateVersion>> {
+        self.versions.lock().iter().map(|(url, version)| (url.clone(), Arc::new(version.copy_snapshot()))).collect()
+    }
+
     pub fn add_write(&self, write: PendingWrite) {
         self.log.lock().writes.push(write);
     }
@@ -214,10 +218,12 @@ impl Session {
         }
     }
 
-    /// Sends no request.
+    /// Sends no request. The transaction starts with the snapshot and the reads of the definitions before it.
     pub(super) fn begin_transaction(&self, context: &mut StatementContext<'_>) -> Result<Change> {
         let (owner, spans_texts) = (context.options.caller, context.has_one_statement);
-        let transaction = Arc::new(Transaction { owner, spans_texts, ..Transaction::default() });
+        let versions = context.definition_snapshot.as_ref().map(|snapshot| snapshot.copy_snapshots());
+        let versions = Mutex::new(versions.unwrap_or_default());
+        let transaction = Arc::new(Transaction { versions, owner, spans_texts, ..Transaction::default() });
         if !spans_texts {
             context.definitions_at_begin = Some(context.definitions.clone());
         } else if !self.keeps_transactions {

@@ -1,7 +1,7 @@
 //! `DELETE`: a query selects rows of one version, and the commit removes exactly those.
 //!
 //! Invariant: it is committed only as the successor of a version in which every table and definition that it has read is
-//! unchanged, as is all that the temporary tables and variables directly before it in its text have read. So it is
+//! unchanged, as is all that the temporary tables and variables since its text's last write have read. So it is
 //! serializable at its commit.
 
 use std::sync::Arc;

@@ -62,7 +62,7 @@ impl StatementContext<'_> {
         connection.run_write(statement, sink, self.watcher).await
     }
 
-    pub(crate) async fn create_table(&self, definition: &Definition) -> Result<Change> {
+    pub(crate) async fn create_table(&mut self, definition: &Definition) -> Result<Change> {
         let (catalog, name) = (self.get_catalog(), &definition.name);
         let base = &self.load_base_version().await?;
         if let Some(change) = resolve_conflict(definition, has_shared_object(base, ObjectKind::Table, name)?)? {
@@ -90,6 +90,8 @@ impl StatementContext<'_> {
         {
             // The statement has stored none of the rows.
             Write { indexed_files: Vec::new(), ..write }.report_commit(Ok(None)).await;
+            // Later statements need the table, which `base` lacks.
+            self.definition_snapshot = None;
             return Ok(change);
         }
         write.finish_write(&format!("table `{name}`"), commit.map(Some)).await

@@ -2,7 +2,6 @@
 
 use coldq_functions::types::{BIGINT, get_element_type};
 use datafusion::arrow::compute::SortOptions;
-use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
@@ -314,7 +313,7 @@ impl Scope<'_, '_> {
         let bind_key = |key: &ast::OrderByExpr| {
             Ok(SortKey { value: self.bind_expr(&key.expr)?, options: get_sort_options(&key.options) })
         };
-        keys.iter().map(bind_key).filter_ok(|key| key.value.data_type != DataType::Null).collect()
+        keys.iter().map(bind_key).filter_ok(|key| !(key.value.data_type.is_null() && key.value.is_constant())).collect()
     }
 
     pub fn register_unnest(&mut self, list: &Typed) -> Result<Typed> {

@@ -51,11 +51,8 @@ impl Scope<'_, '_> {
                 "`{name}` needs a frame from UNBOUNDED PRECEDING to CURRENT ROW, or of ROWS to 1 PRECEDING"
             );
         }
-        let cast_untyped = |value: &Typed| match value.data_type {
-            DataType::Null => self.resolver.cast(value, &DataType::Int32),
-            _ => Ok(value.clone()),
-        };
-        let arguments = call.arguments.iter().map(cast_untyped).collect::<Result<Vec<_>>>()?;
+        let arguments = call.arguments.iter().map(|value| self.resolver.cast_untyped_null(value));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
         let (function, arguments, has_value) = if name == "ewm_mean" {
             if window.window_frame.is_none() {
                 definition.window_frame = WindowFrame::new(Some(true));

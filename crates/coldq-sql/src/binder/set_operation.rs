@@ -74,6 +74,8 @@ impl Binder<'_> {
                 } else {
                     input.columns.get(index)
                 };
+                // The planner takes a result column's marks from the inputs that have no literal NULL for it.
+                let column = column.filter(|column| !column.value.data_type.is_null());
                 column.map_or_else(|| Typed::create_null(&DataType::Null), |column| Ok(column.value.clone()))
             };
             let values = inputs.iter().map(find_value).collect::<Result<Vec<_>>>()?;

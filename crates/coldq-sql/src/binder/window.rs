@@ -140,7 +140,7 @@ impl Scope<'_, '_> {
         {
             let key = self.bind_expr(&key.expr)?;
             let definition = self.bind_window_definition(&window, "lag")?;
-            return self.bind_interpolation(value, &key, &definition);
+            return self.bind_interpolation(&self.resolver.cast_untyped_null(value)?, &key, &definition);
         }
         if exclusion.is_some()
             && let ("first_value" | "last_value", [value]) = (&*call.name, &call.arguments[..])
@@ -232,7 +232,18 @@ impl Scope<'_, '_> {
                 bucket_count @ 1.. => self.bind_distribution(&call.name, Typed::from_value(bucket_count), window),
                 bucket_count => plan_err!("the count in ntile must be greater than zero, but is {bucket_count}"),
             },
-            (_, [value, ..]) if value.data_type == DataType::Null => Ok(value.clone()),
+            (name, [value, rest @ ..]) if value.data_type == DataType::Null => {
+                // The result is untyped too, unless `lag` or `lead` has a typed default.
+                let default_type = rest.get(1).map(|default| &default.data_type).filter(|other| !other.is_null());
+                if default_type.is_none() && value.is_constant() {
+                    return Ok(value.clone());
+                }
+                let value = resolver.cast(value, default_type.unwrap_or(&DataType::Int32))?;
+                let typed_call =
+                    BoundCall { ignores_nulls: call.ignores_nulls, ..BoundCall::new(name, [&[value], rest].concat()) };
+                let result = self.bind_positional_call(&typed_call, function, window)?;
+                if default_type.is_some() { Ok(result) } else { Typed::create_null_result(&[result], &DataType::Null) }
+            }
             ("first_value" | "last_value", [value]) => Ok(register(&call.arguments, &value.data_type)),
             ("nth_value", [value, position]) if is_variable => {
                 Ok(register(&[value.clone(), resolver.cast(position, &BIGINT)?], &value.data_type))
@@ -421,6 +432,9 @@ impl Scope<'_, '_> {
         let partition_by =
             partition_by.map(|key| resolver.get_sort_key(key).map(|key| key.expr)).collect::<Result<Vec<_>>>()?;
         let mut order_by = self.bind_sort_keys(&window.order_by)?;
+        for key in &mut order_by {
+            key.value = resolver.cast_untyped_null(&key.value)?;
+        }
         let reads_frame = is_aggregate(function_name) || function_name.ends_with("_value");
         let first_key = order_by.first().map(|key| key.value.clone());
         let mut window_frame = match window.window_frame.as_ref().filter(|_| reads_frame) {

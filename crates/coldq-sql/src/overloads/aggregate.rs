@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use coldq_encoding::replace_leaf_types;
 use coldq_functions::aggregates::{ArgExtreme, get_aggregate, get_sum_type};
 use coldq_functions::kernels::list::encode_sort_options;
 use coldq_functions::types::{
@@ -110,7 +109,8 @@ pub(crate) fn is_aggregate(name: &str) -> bool {
 /// Whether the result of the aggregate `name` is a value of its first argument, or a list of them.
 fn selects_values(name: &str) -> bool {
     const NAMES: &[&str] = &["any_value", "arbitrary", "array_agg", "first", "last", "list", "max", "min", "mode"];
-    NAMES.contains(&name) || name.starts_with("arg") || name.ends_with("_by")
+    const RANKING_NAMES: &[&str] = &["approx_top_k", "percentile_disc", "quantile", "quantile_disc"];
+    NAMES.contains(&name) || RANKING_NAMES.contains(&name) || name.starts_with("arg") || name.ends_with("_by")
 }
 
 /// Whether the result of the aggregate `name` depends on the order of its rows.
@@ -163,19 +163,20 @@ impl Resolver {
         call: AggregateCall,
         register: &mut dyn FnMut(PrimitiveCall) -> Result<Typed>,
     ) -> Result<Typed> {
-        let cast_untyped = |value: &Typed| match value.data_type {
-            DataType::Null => self.cast(value, &DataType::Int32),
-            _ => Ok(value.clone()),
-        };
-        let arguments = call.arguments.iter().map(cast_untyped).collect::<Result<Vec<_>>>()?;
+        let arguments = call.arguments.iter().map(|value| self.cast_untyped_null(value)).collect::<Result<Vec<_>>>()?;
         let name = call.name;
-        let is_untyped = selects_values(name) && call.arguments.first().is_some_and(|value| value.data_type.is_null());
+        let is_untyped = call.arguments.first().is_some_and(|value| value.data_type.is_null());
         let result = Composer { resolver: self, call, register }.compose(name, &arguments)?;
-        if !is_untyped {
-            return Ok(result);
+        let remove_type = |value: &Typed| Typed::create_null_result(std::slice::from_ref(value), &DataType::Null);
+        match result.data_type {
+            _ if !is_untyped => Ok(result),
+            _ if name == "histogram" && arguments.len() == 1 => {
+                Typed::create_null_result(&[result], &create_map_type(DataType::Null, DataType::UInt64))
+            }
+            _ if !selects_values(name) => Ok(result),
+            DataType::List(_) => map_elements(&result, remove_type),
+            _ => remove_type(&result),
         }
-        let untyped = replace_leaf_types(&result.data_type, |_| DataType::Null);
-        self.restore_untyped_nulls(result, &untyped)
     }
 
     pub(super) fn describe_list_statistic(

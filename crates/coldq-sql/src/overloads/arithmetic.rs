@@ -67,7 +67,7 @@ impl Resolver {
                 [value.clone()],
                 data_type.clone(),
             ),
-            DataType::Null => Typed::create_null(&BIGINT),
+            DataType::Null => self.cast(value, &BIGINT),
             _ => Err(create_mismatch_error("negate", std::slice::from_ref(value))),
         }
     }
@@ -77,7 +77,7 @@ impl Resolver {
         let operands = self.unify(&[left.clone(), right.clone()])?;
         let data_type = operands[0].data_type.clone();
         if data_type == DataType::Null {
-            return Typed::create_null(&BIGINT);
+            return Typed::create_null_result(&operands, &BIGINT);
         }
         if !is_integer(&data_type) {
             return Err(create_mismatch_error(kernel, &operands));

@@ -216,7 +216,7 @@ impl Resolver {
                 let values = self.unify(arguments)?;
                 let data_type = values[0].data_type.clone();
                 if data_type == DataType::Null {
-                    return Typed::create_null(&data_type).map(Some);
+                    return Typed::create_null_result(&values, &data_type).map(Some);
                 }
                 Typed::call_kernel(name, values, data_type)?
             }

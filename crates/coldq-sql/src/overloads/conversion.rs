@@ -1,13 +1,13 @@
 //! Explicit and implicit casts.
 
-use coldq_encoding::{list_leaf_types, replace_leaf_types};
+use coldq_encoding::replace_leaf_types;
 use coldq_functions::kernels::parsing::has_nonzero_offset;
 use coldq_functions::types::{
     BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_list_type, create_struct_type,
-    find_common_type, find_result_type, format_type, has_interval, is_integer, is_tuple, is_zoned, normalize_type,
-    parse_type, split_field, split_type_parameters,
+    find_common_type, find_result_type, format_type, has_interval, is_integer, is_tuple, is_zoned, parse_type,
+    split_field, split_type_parameters,
 };
-use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Fields, TimeUnit};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::Operator;
 
@@ -98,7 +98,8 @@ impl Resolver {
         let convert_plainly = |value: &Typed, target: &DataType| self.convert_without_shift(value, target, is_try);
         match (source, target) {
             (DataType::Null, _) if value.expr.is_volatile() => value.apply("cast", [], target.clone()),
-            (DataType::Null, _) => Typed::create_null(target),
+            (DataType::Null, DataType::Null) => Ok(value.clone()),
+            (DataType::Null, _) => Typed::create_null_result(std::slice::from_ref(value), target),
             (DataType::Struct(_), DataType::Struct(fields)) if needs_nested_conversion(source, target) => {
                 self.convert_fields(value, fields, is_try)
             }
@@ -201,6 +202,11 @@ impl Resolver {
         Ok(converted)
     }
 
+    /// Gives an untyped NULL the type `INTEGER`, for operators that need a type.
+    pub fn cast_untyped_null(&self, value: &Typed) -> Result<Typed> {
+        if value.data_type.is_null() { self.cast(value, &DataType::Int32) } else { Ok(value.clone()) }
+    }
+
     /// Gives a result column the type that DuckDB exports: an instant is labeled with the session's zone.
     pub fn prepare_result(&self, value: &Typed) -> Result<Typed> {
         match value.data_type {
@@ -218,36 +224,11 @@ impl Resolver {
     }
 
     /// Gives a column of a saved result or a local table the intervals and untyped NULLs of its `original` type.
-    pub fn restore_original_type(&self, mut value: Typed, original: &DataType) -> Result<Typed> {
-        if has_interval(original) {
-            let replace_null = |leaf: &DataType| if leaf.is_null() { DataType::Int32 } else { leaf.clone() };
-            value = self.cast(&value, &replace_leaf_types(original, replace_null))?;
-        }
-        self.restore_untyped_nulls(value, original)
-    }
-
-    /// Replaces the leaves of `value` that are untyped NULLs in `original`.
-    pub(super) fn restore_untyped_nulls(&self, value: Typed, original: &DataType) -> Result<Typed> {
+    pub fn restore_original_type(&self, value: Typed, original: &DataType) -> Result<Typed> {
         match original {
-            _ if !list_leaf_types(original).contains(&DataType::Null) => Ok(value),
+            // A scan keeps nested untyped NULLs by itself.
             DataType::Null => Typed::create_null(original),
-            DataType::List(field) => {
-                map_elements(&value, |element| self.restore_untyped_nulls(element.clone(), field.data_type()))
-            }
-            DataType::Struct(originals) => {
-                let restore_field = |((name, field), original): (_, &FieldRef)| {
-                    Ok((name, self.restore_untyped_nulls(field, original.data_type())?))
-                };
-                let fields = std::iter::zip(self.list_fields(&value)?, originals).map(restore_field);
-                self.keep_if(value.expr.is_not_null(), self.create_struct(fields.collect::<Result<_>>()?)?)
-            }
-            DataType::Map(entries, _) if let DataType::Struct(originals) = entries.data_type() => {
-                let restore_list = |function, index: usize| {
-                    let list = self.call_function(function, std::slice::from_ref(&value))?;
-                    self.restore_untyped_nulls(list, &create_list_type(normalize_type(originals[index].data_type())))
-                };
-                self.create_map(restore_list("map_keys", 0)?, restore_list("map_values", 1)?, false)
-            }
+            _ if has_interval(original) => self.cast(&value, original),
             _ => Ok(value),
         }
     }

@@ -9,6 +9,7 @@ use datafusion_proto::bytes::Serializeable;
 
 use super::Typed;
 use super::markers::is_marked_constant;
+use super::typed::find_null_result;
 
 /// A nested comprehension copies its condition, so the size can double at each level.
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -36,6 +37,10 @@ pub(crate) fn call_with_captures(
 ) -> Result<Typed> {
     let mut inputs: Vec<Expr> = parameters.iter().map(|parameter| parameter.expr.clone()).collect();
     let number_input = |node: Expr| {
+        // A kernel cannot capture a column of untyped NULLs.
+        if let Some(null) = find_null_result(&node) {
+            return Ok(Transformed::yes(null.clone()));
+        }
         let is_column = matches!(node, Expr::Column(_) | Expr::OuterReferenceColumn(..));
         if !is_column && !is_marked_constant(&node) && !shared_values.contains(&&node) {
             return Ok(Transformed::no(node));

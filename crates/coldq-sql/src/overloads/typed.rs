@@ -6,7 +6,7 @@ use datafusion::arrow::array::AsArray;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{ColumnarValue, Expr, Operator, binary_expr, lit};
+use datafusion::logical_expr::{ColumnarValue, Expr, Operator, binary_expr, lit, when};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 
@@ -16,6 +16,13 @@ pub(crate) struct Typed {
     pub data_type: DataType,
     /// A string or integer literal, which takes the type of what it is combined with where it can.
     pub is_adaptable: bool,
+}
+
+/// Returns the literal that `expr` equals, if [`Typed::create_null_result`] has made it read columns.
+pub(super) fn find_null_result(expr: &Expr) -> Option<&Expr> {
+    let Expr::Case(case) = expr else { return None };
+    let null = case.else_expr.as_deref().filter(|result| result.as_literal().is_some_and(ScalarValue::is_null))?;
+    matches!(&case.when_then_expr[..], [(_, result)] if **result == *null).then_some(null)
 }
 
 impl Typed {
@@ -43,6 +50,17 @@ impl Typed {
 
     pub fn create_null(data_type: &DataType) -> Result<Self> {
         Ok(Self::from_value(ScalarValue::try_new_null(data_type)?))
+    }
+
+    /// Returns the result of an operation that is always NULL. It still reads the columns of `operands`, since the
+    /// binder finds aggregates, grouping keys and the sides of a join condition by their columns.
+    pub fn create_null_result(operands: &[Self], data_type: &DataType) -> Result<Self> {
+        let null = Self::create_null(data_type)?;
+        let variables = operands.iter().filter(|operand| !operand.is_constant());
+        let Some(condition) = variables.map(|operand| operand.expr.clone().is_null()).reduce(Expr::and) else {
+            return Ok(null);
+        };
+        Ok(Self::new(when(condition, null.expr.clone()).otherwise(null.expr)?, null.data_type))
     }
 
     pub fn into_adaptable(self) -> Self {
