@@ -20,7 +20,7 @@ The engine can only repair that: a helper needs 0.6 s, after a measurement of 0.
 The start took 5.9 to 9.3 ms in the median on 47 machines, and 14.7 ms on the slow one. Its correlation with the median duration of a machine's tasks, relative to their stages, was 0.77. That was measured with the new placement on, and the slow machine contributes much of it.
 
 A scheduler now chooses the least `(workers per core + 0.35) * relative start duration`. The constant stands for serving blocks, which every machine does. It was not tuned.
-Fast machines thus get the first workers, which include the coordinators. Nodes that share a machine report no speed, since theirs would differ only by noise.
+Fast machines thus get the first workers, which include the coordinators. Nodes that share a machine, as those on loopback addresses do, report no speed, since theirs would differ only by noise.
 
 ## Gain
 

@@ -39,10 +39,22 @@ and in the logs the parent had usually replaced it by then. It was dropped, and 
 | Also slow workers at once | 1.01, 0.97 |
 | Also tasks that are far behind | 0.97, 0.97 |
 
+On 240 machines with all data, eight other tuning queries ran once in each variant, at 49f015e9:
+
+| Variant | Time | Dollars |
+|---|---|---|
+| With early division | 1, 1 | 0.107, 0.028 |
+| Without it | 1.00, 0.99 | 0.108, 0.030 |
+| With it, and 1.4 times as many tasks (`stage_latency_seconds` 0.16) | 1.09, 0.94 | 0.151, 0.037 |
+
+**Early division gained nothing there, so it was removed.** Commit 52d3e9f7 has it. Once placement avoids slow machines, few tasks are far behind, and the last ones are those with a fault. The corrected rate stays, although it showed no gain either: the earlier one was wrong.
+
+**The widths stay.** Wider stages gain 6% on sorted files for 31% more dollars, and lose in arrival order, where the network has the remaining cores.
+
 **More and smaller tasks** lost, as the first table shows: each task repeats its start, its partial aggregates and the row groups at its bounds, and its consumers poll more producers. That variant gave each task a cold worker.
 **Warm workers that take further tasks were not built.** They would save those starts, but not the other costs, and need a claim in the store for each task. For a fault they would save the cold start, at most 0.45 s.
 
 ## The result waited for a census
 
 In a third of the queries, the outcome was committed 0.22 s after the last task. It waited for a census of all heartbeats, which corrects the reported cost if many workers were replaced.
-"Many" meant a tenth of one supervisor's children, and a coordinator with three children saw that after one fault. It now also takes a 25th of the query's workers, up to three replacements.
+"Many" meant a tenth of one supervisor's children, and a coordinator with three children saw that after one fault. It now also takes a 25th of the query's workers, up to three replacements. That saves those 0.22 s by the logs; it was not timed by itself.

@@ -59,7 +59,11 @@ def prepare_catalogs(machine: ClusterMachine) -> None:
 def measure_round(machine: ClusterMachine, variants: list[Variant], round_index: int) -> None:
     """The `variants` share a build, so they take turns at each query."""
     options, layout = machine.options, machine.options.layouts[-1]
-    queries = suite.draw_queries(options, machine.workload, round_index, layout)
+    # The class has no roofline, which would need the files of a layout.
+    queries = [
+        replace(query, query_class="compare")
+        for query in suite.draw_queries(options, machine.workload, round_index, layout)
+    ]
     cases = list(product(queries, LAYOUT_SUFFIXES[1:] if options.analysts > 1 else LAYOUT_SUFFIXES))
     generator = random.Random(options.seed + round_index)
     generator.shuffle(cases)

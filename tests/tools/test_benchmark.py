@@ -131,6 +131,7 @@ def run_benchmark_command(*arguments):
     command = [sys.executable, "-m", "benchmarks", *map(str, arguments)]
     process = subprocess.run(command, cwd=REPOSITORY_DIRECTORY, capture_output=True, text=True, timeout=600)
     assert process.returncode == 0, process.stdout + process.stderr
+    return process.stdout
 
 
 def test_benchmark_command_reports_each_class_and_layout(tmp_path):
@@ -203,7 +204,10 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     options += ["--profile", "zero-latency", "--quotes-per-day", 50_000, "--symbols", 50, "--days", 2, "--runs", 1]
     options += ["--queries", "symbol_trades_with_quotes", "quote_quality", "effective_spread", "--layouts", "sorted"]
     options += ["--tpch-scale-factor", 0.01, "--long-span-queries", "monthly_quote_statistics", "--phase-timeout", 120]
-    options += ["--wide-workers", 4, "--probe-seconds", 0.1]
+    options += ["--wide-workers", 4, "--probe-seconds", 0.1, "--variants", tmp_path / "variants.json"]
+    variant = {"binary": str(get_binary_path())}
+    variants = {"default": variant, "whole": {**variant, "COLDQ_POLICY": {"max_piece_count": 1}}}
+    (tmp_path / "variants.json").write_text(json.dumps(variants))
 
     def run_everywhere(*phases):
         def run_on_host(host):
@@ -221,7 +225,7 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     limits = json.loads((tmp_path / "limits.json").read_text())
     assert [(limits[name]["machines"], limits[name]["total_mb_per_s"] > 0) for name in PROBES] == [(3, True)] * 4
     run_counts = {"benchmark": 3, "analysts": 5, "launch": 1, "tpch": 3, "scale": 5, "scale-analysts": 5, "archive": 2}
-    run_counts |= {"large-scan": 1, "optimize": 6, "optimized": 3}
+    run_counts |= {"large-scan": 1, "optimize": 6, "optimized": 3, "compare": 6}
     for name, run_count in run_counts.items():
         rows = json.loads((tmp_path / f"runs/main-{name}/report.json").read_text())["classes"]
         assert [sum(row[key] for row in rows) for key in ("runs", "misses", "unchecked")] == [run_count, 0, 0]
@@ -229,6 +233,8 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
         *("check-sample", tmp_path / "runs/main-long-span", "--directory", tmp_path, "--shard-count", 2),
         *("--quotes-per-day", 50_000, "--symbols", 50, "--days", 2),
     )
+    table = run_benchmark_command("time-table", tmp_path / "runs/main-compare", "--cores", 3)
+    assert "sorted+optimize, whole: 3 runs, 0 failed" in table
 
 
 def find_port_range(port_count):

@@ -97,7 +97,8 @@ pub async fn run_launcher_node(args: LauncherArgs, get_store_status: StoreStatus
     let dispatcher = Dispatcher::new(context.clone());
     let events = EventQueue::open(context.clone(), dispatcher.clone(), &common.data_directory.join("events"))?;
     let hosts = Vec::from_iter(args.launcher_peers.iter().map(|address| address.rsplit_once(':').unzip().0));
-    let is_machine_shared = hosts.iter().filter(|&&host| host == hosts[context.node_index]).count() > 1;
+    let is_machine_shared =
+        bind_address.ip().is_loopback() || hosts.iter().filter(|&&host| host == hosts[context.node_index]).count() > 1;
     let shard = Shard::from_node_index(context.node_index, worker_node_count);
     let node = Arc::new(Node {
         invoke_api: InvokeApi::new(context.clone(), dispatcher, events.clone(), common.seed, get_store_status),
