@@ -61,7 +61,7 @@ def measure_round(machine: ClusterMachine, variants: list[Variant], round_index:
     options, layout = machine.options, machine.options.layouts[-1]
     # The class has no roofline, which would need the files of a layout.
     queries = [
-        replace(query, query_class="compare")
+        replace(query, query_class="optimize")
         for query in suite.draw_queries(options, machine.workload, round_index, layout)
     ]
     cases = list(product(queries, LAYOUT_SUFFIXES[1:] if options.analysts > 1 else LAYOUT_SUFFIXES))
