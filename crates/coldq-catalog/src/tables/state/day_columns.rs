@@ -81,8 +81,9 @@ impl TableColumn {
 
     /// Returns true for an integer or text column with a name such as `date`, `trade_day` or `tradedate`.
     pub(super) fn may_have_encoded_days(&self) -> bool {
+        let name = self.name.to_ascii_lowercase();
         (self.data_type.is_integer() || self.data_type.is_string())
-            && (self.strip_last_word(&DAY_WORDS).is_some() || self.name.to_ascii_lowercase().ends_with("date"))
+            && (self.strip_last_word(&DAY_WORDS).is_some() || name.ends_with("date") && !name.ends_with("update"))
     }
 
     /// Returns true for a name such as `ts`, `sip_timestamp` or `ts_event`.

@@ -409,7 +409,14 @@ impl<'a> OverlapRule<'a> {
             statistics.null_counts.is_null(index)
                 || statistics.null_counts.value(index) < files.containers.row_counts[index]
         };
-        Ok(overlaps.into_iter().enumerate().map(|(index, overlaps)| overlaps.filter(|_| has_values(index))).collect())
+        // A column that is only named like a day may be `load_date`, so it relates files and separates none.
+        let can_separate = is_declared || column.is_partition || !column.may_have_encoded_days();
+        let is_evidence = |index: usize, overlaps: bool| has_values(index) && (overlaps || can_separate);
+        Ok(overlaps
+            .into_iter()
+            .enumerate()
+            .map(|(index, overlaps)| overlaps.filter(|&overlaps| is_evidence(index, overlaps)))
+            .collect())
     }
 
     /// Returns the indices of those `files` that overlap `ranges`.
