@@ -136,3 +136,41 @@ Seconds at 75d8752 and 49f015e9.
 | `volume_completion_times` | 5.0, 4.6 | 4.0, 3.4 |
 | `watchlist_interval_vwap` | 1.6, 1.3 | 1.4, 1.3 |
 | `weekly_summary_of_symbol` | 5.8, 5.2 | 0.8, 0.8 |
+
+## On one machine
+
+32 idle cores, 16 for each layout, `python -m benchmarks run --profile standard --seed 6113 --runs 1`, three alternating rounds. All 864 answers equal DuckDB's. Each cell has the three rounds of each build and the ratio of their medians; a star marks disjoint ranges.
+
+**From 75d8752 to 1ba9e62a nothing got faster,** on the pyarrow layouts at `--real-size 0.015`, with the classes `lookup`, `scan`, `join` and `shuffle` and eight studies. One machine has no slow neighbor, and at this size launches take most of the time.
+Joins cost 10 to 13% more dollars and 5 to 6% more CPU time, and the cause was not looked for. The look-ups' median rose by 9%, with overlapping ranges.
+Ten single-row `INSERT`s took a mean of 0.733, 0.733 and 0.724 s before, and 0.815, 0.810 and 0.815 s now. The likely cause is the serial round trip that the fixes of lost data added to each write.
+
+| Layout, class | Seconds, geometric mean | CPU s | Dollars |
+|---|---|---|---|
+| arrival lookup | 0.778 0.846 0.778 to 0.764 0.714 0.779 (0.98) | 7.32 7.31 7.30 to 7.51 7.95 7.75 (1.06\*) | 0.00364 0.00365 0.00393 to 0.00393 0.00398 0.00411 (1.09) |
+| arrival scan | 1.330 1.387 1.364 to 1.259 1.308 1.364 (0.96) | 58.51 57.89 60.52 to 52.94 59.35 58.30 (1.00) | 0.02183 0.02187 0.02204 to 0.02107 0.02161 0.02134 (0.98\*) |
+| arrival join | 1.651 1.683 1.683 to 1.674 1.754 1.670 (0.99) | 62.72 63.00 62.95 to 65.09 69.85 66.87 (1.06\*) | 0.01644 0.01650 0.01697 to 0.01863 0.01880 0.01825 (1.13\*) |
+| arrival shuffle | 1.691 1.727 1.630 to 1.641 1.656 1.644 (0.97) | 97.21 95.89 96.49 to 89.16 96.21 89.06 (0.92) | 0.03147 0.03154 0.03117 to 0.03135 0.03086 0.03057 (0.98) |
+| arrival study | 1.146 1.180 1.178 to 1.225 1.182 1.196 (1.02\*) | 33.67 34.63 37.70 to 34.36 37.79 35.82 (1.03) | 0.01068 0.01074 0.01068 to 0.01104 0.01089 0.01078 (1.02\*) |
+| arrival all | 1.321 1.369 1.328 to 1.314 1.317 1.333 (0.99) | 259.42 258.72 264.97 to 249.07 271.15 257.79 (0.99) | 0.08407 0.08429 0.08479 to 0.08602 0.08613 0.08505 (1.02\*) |
+| sorted lookup | 0.428 0.459 0.463 to 0.449 0.466 0.459 (1.00) | 0.23 0.23 0.27 to 0.23 0.26 0.26 (1.13) | 0.00017 0.00016 0.00017 to 0.00016 0.00019 0.00017 (1.00) |
+| sorted scan | 1.259 1.239 1.223 to 1.234 1.341 1.289 (1.04) | 47.94 47.01 48.42 to 46.12 51.57 47.74 (1.00) | 0.01901 0.01873 0.01871 to 0.01899 0.01935 0.01884 (1.01) |
+| sorted join | 1.220 1.201 1.175 to 1.157 1.200 1.141 (0.96) | 38.18 37.82 37.94 to 37.92 42.81 39.74 (1.05) | 0.01062 0.01081 0.01078 to 0.01171 0.01202 0.01183 (1.10\*) |
+| sorted shuffle | 1.385 1.456 1.469 to 1.361 1.426 1.399 (0.96) | 75.12 72.85 74.27 to 68.17 76.07 69.48 (0.94) | 0.02558 0.02703 0.02660 to 0.02497 0.02581 0.02625 (0.97) |
+| sorted study | 1.158 1.153 1.202 to 1.172 1.186 1.134 (1.01) | 25.42 27.55 28.47 to 27.86 29.46 28.62 (1.04) | 0.00887 0.00888 0.00952 to 0.00995 0.00964 0.00970 (1.09\*) |
+| sorted all | 1.072 1.089 1.094 to 1.062 1.109 1.072 (0.98) | 186.90 185.46 189.37 to 180.30 200.17 185.84 (0.99) | 0.06425 0.06559 0.06578 to 0.06578 0.06702 0.06679 (1.02) |
+
+From the baseline 0ea94ec to 1ba9e62a, with `--cores 4` on the generator's layouts, without the studies:
+
+| Layout, class | Seconds, geometric mean | CPU s | Dollars |
+|---|---|---|---|
+| arrival lookup | 0.808 0.793 0.810 to 0.647 0.729 0.683 (0.85\*) | 1.80 1.91 1.91 to 2.30 2.37 2.36 (1.24\*) | 0.00123 0.00138 0.00140 to 0.00166 0.00174 0.00180 (1.26\*) |
+| arrival scan | 2.669 2.571 2.603 to 2.009 2.094 2.009 (0.77\*) | 72.55 67.92 73.46 to 47.94 50.46 48.76 (0.67\*) | 0.00846 0.00819 0.00846 to 0.00586 0.00612 0.00582 (0.69\*) |
+| arrival join | 2.090 2.094 2.082 to 1.484 1.539 1.528 (0.73\*) | 34.50 33.90 34.21 to 23.16 22.23 23.98 (0.68\*) | 0.00748 0.00712 0.00725 to 0.00473 0.00471 0.00481 (0.65\*) |
+| arrival shuffle | 3.341 3.186 3.299 to 1.494 1.473 1.485 (0.45\*) | 97.88 93.68 96.27 to 28.48 27.37 27.47 (0.29\*) | 0.01250 0.01185 0.01187 to 0.00628 0.00623 0.00614 (0.52\*) |
+| arrival all | 2.153 2.095 2.130 to 1.373 1.425 1.394 (0.65\*) | 206.73 197.42 205.86 to 101.88 102.43 102.57 (0.50\*) | 0.02967 0.02853 0.02898 to 0.01853 0.01880 0.01856 (0.64\*) |
+| sorted lookup | 0.539 0.534 0.567 to 0.585 0.542 0.591 (1.09) | 0.22 0.21 0.22 to 0.27 0.26 0.27 (1.23\*) | 0.00023 0.00021 0.00023 to 0.00025 0.00026 0.00025 (1.09\*) |
+| sorted scan | 2.267 2.338 2.322 to 1.817 1.815 1.824 (0.78\*) | 60.59 56.88 55.65 to 37.80 37.90 38.77 (0.67\*) | 0.00732 0.00705 0.00699 to 0.00497 0.00508 0.00510 (0.72\*) |
+| sorted join | 1.536 1.501 1.495 to 1.022 1.066 1.098 (0.71\*) | 22.11 21.55 20.29 to 12.14 12.43 12.78 (0.58\*) | 0.00606 0.00558 0.00588 to 0.00340 0.00338 0.00338 (0.57\*) |
+| sorted shuffle | 3.007 2.864 2.919 to 1.225 1.152 1.201 (0.41\*) | 84.93 80.97 84.27 to 20.05 19.05 19.65 (0.23\*) | 0.01107 0.01073 0.01106 to 0.00491 0.00469 0.00477 (0.43\*) |
+| sorted all | 1.716 1.691 1.715 to 1.125 1.099 1.141 (0.66\*) | 167.85 159.61 160.43 to 70.26 69.64 71.46 (0.44\*) | 0.02469 0.02357 0.02416 to 0.01353 0.01340 0.01350 (0.56\*) |
