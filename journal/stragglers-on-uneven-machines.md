@@ -47,7 +47,10 @@ On 240 machines with all data, eight other tuning queries ran once in each varia
 | Without it | 1.00, 0.99 | 0.108, 0.030 |
 | With it, and 1.4 times as many tasks (`stage_latency_seconds` 0.16) | 1.09, 0.94 | 0.151, 0.037 |
 
-**Early division gained nothing there, so it was removed.** Commit 52d3e9f7 has it. Once placement avoids slow machines, few tasks are far behind, and the last ones are those with a fault. The corrected rate stays, although it showed no gain either: the earlier one was wrong.
+**Early division gained nothing there.** Once placement avoids slow machines, few tasks are far behind, and the last ones are those with a fault. The corrected rate showed no gain either, but the earlier one was wrong.
+
+I therefore removed early division, and the three simulation tests of slow exchange tasks failed. So it stays. The likely reason is [known](stage-tails.md#tests-that-depend-on-the-random-draws): in their stages of eight tasks,
+a worker on a slow link may never see three quarters of its peers commit. Those tests depend on the random draws, and I did not try other seeds.
 
 **The widths stay.** Wider stages gain 6% on sorted files for 31% more dollars, and lose in arrival order, where the network has the remaining cores.
 

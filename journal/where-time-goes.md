@@ -37,7 +37,7 @@ python3 -m benchmarks cluster start load prepare-comparison compare --real-size 
 python3 -m benchmarks time-table DIRECTORY --cores 480
 ```
 
-240 machines of two cores, three index machines and a client of eight, `standard`, default options. 75d8752 wrote and sorted the tables, and ran first with its own stand-ins. All nodes then restarted with 49f015e9, which still had early division.
+240 machines of two cores, three index machines and a client of eight, `standard`, default options. 75d8752 wrote and sorted the tables, and ran first with its own stand-ins. All nodes then restarted with 49f015e9.
 **These two runs did not alternate.** Three of the 40 held-out queries are new, and heavier than those that they replace, so the figures differ from [the last ones](main-number.md). No held-out timeline was read.
 
 | | Sorted: 75d8752 | 49f015e9 | Arrival order: 75d8752 | 49f015e9 |

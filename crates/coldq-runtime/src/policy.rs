@@ -13,6 +13,8 @@ pub struct Policy {
     pub replaces_stragglers: bool,
     /// The most helpers that a lagging task gets. With 1, no task is split.
     pub max_piece_count: u32,
+    /// A task that is far behind its peers is divided while most of them still run.
+    pub divides_early: bool,
     /// Every task that can be divided is, at a random time, and so are some of its pieces. This gains nothing and
     /// multiplies the invocations. Tests turn it on to check the answers of pieces: see `journal/task-division.md`.
     pub forces_division: bool,
@@ -35,6 +37,7 @@ impl Default for Policy {
         Self {
             replaces_stragglers: true,
             max_piece_count: 16,
+            divides_early: true,
             forces_division: false,
             steals_overdue_tasks: true,
             races_final_task: true,

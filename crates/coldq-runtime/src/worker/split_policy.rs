@@ -4,9 +4,10 @@
 //! |---|---|
 //! | It has more work than its stage was sized for | As many as the planner would have made tasks of it, if all running peers are like it |
 //! | It is among the last | Six for each peer that has committed beyond the first half, shared among the running ones |
+//! | It is far behind: it would end after all its peers | Up to four, once a fifth of its peers have committed |
 //! | The platform runs its worker slowly | Any number, once a few peers have committed, unless most workers are slow too |
 //!
-//! Waits for a core or for the store are no work. So a wait that the peers share divides nothing until most of them have
+//! Waits for a core or for the store are no work. So a wait that the peers share divides nothing until some of them have
 //! ended. Helpers would otherwise slow the other tasks down, which would then be divided too.
 
 use std::sync::atomic::Ordering;
@@ -36,6 +37,14 @@ const MIN_WORK_GAIN_FACTORS: [f64; 2] = [1.6, 2.0];
 const MIN_FASTER_PEER_FRACTION: f64 = 0.05;
 /// The committed fraction of the peers from which a wait for a core or for the store is taken to be the worker's own.
 const MIN_TAIL_FRACTION: f64 = 0.75;
+/// The committed fraction of the peers from which their durations show whether a task is far behind.
+const MIN_COMPARISON_FRACTION: f64 = 0.2;
+/// The uncommitted peers end within this multiple of their age times their fraction. It is fitted in `journal/stragglers-on-uneven-machines.md`.
+const PEER_SPREAD_FACTOR: f64 = 1.4;
+/// The factor by which a contended task speeds up on average until its peers have ended.
+const MEAN_CONTENTION_FACTOR: f64 = 1.5;
+/// Most peers still run, so more pieces would slow them and end no sooner than they do.
+const MAX_EARLY_PIECE_COUNT: f64 = 4.0;
 /// Few of the running tasks lag, and those that lag most divide first, when few peers have committed. With 1 they get two
 /// to four pieces, which end last. The permits bound the total.
 const PIECES_PER_VACATED_WORKER: f64 = 6.0;
@@ -79,6 +88,8 @@ struct Conditions {
     is_congested: bool,
     /// The most helpers that the cost limit allows at once.
     affordable_count: u32,
+    /// See [`crate::Policy::divides_early`].
+    divides_early: bool,
 }
 
 impl Conditions {
@@ -99,6 +110,17 @@ impl Conditions {
         })
     }
 
+    /// Returns a plan if the attempt would end after the peers that still run, even if its neighbors ended.
+    fn plan_early_split(&self, committed_fraction: f64) -> Option<SplitPlan> {
+        let Estimate { remaining_seconds, running_seconds, is_contended, has_rate, is_slow, .. } = self.estimate;
+        let remaining_seconds = remaining_seconds / if is_contended { MEAN_CONTENTION_FACTOR } else { 1.0 };
+        let is_far_behind = (MIN_COMPARISON_FRACTION..MIN_TAIL_FRACTION).contains(&committed_fraction)
+            && remaining_seconds > PEER_SPREAD_FACTOR * running_seconds * (1.0 - committed_fraction);
+        let is_comparable = has_rate && !is_slow && !self.is_delay_shared && self.sibling_count.is_none();
+        self.plan_pieces(MAX_EARLY_PIECE_COUNT, remaining_seconds / MIN_GAIN_FACTOR)
+            .filter(|_| self.divides_early && is_far_behind && is_comparable)
+    }
+
     fn plan_split(&self, committed_fraction: f64) -> Option<SplitPlan> {
         let Self { estimate, cost_model, .. } = *self;
         let task_count = 1.0 + f64::from(self.peer_count) * (1.0 - committed_fraction);
@@ -115,6 +137,9 @@ impl Conditions {
         let is_worthwhile = running_count <= MAX_DIVIDING_COUNT
             && estimate.remaining_seconds > MIN_LAG_FRACTIONS[0] * estimate.running_seconds;
         let work_plan = work_plan.filter(|_| is_worthwhile).map(|plan| SplitPlan { has_local_cause: true, ..plan });
+        if let Some(plan) = self.plan_early_split(committed_fraction).filter(|_| work_plan.is_none()) {
+            return Some(plan);
+        }
         // The caller repeats a late piece, but a slow helper knows that sooner.
         let is_piece = self.sibling_count.is_some();
         // A wait that most peers have not had is the local machine's, and does not end with their tasks.
@@ -275,6 +300,7 @@ impl Worker {
             planned_seconds: stage.estimated_task_seconds,
             sibling_count: (piece != Piece::WHOLE_TASK).then(|| piece.estimate_piece_count()),
             cost_model: CostModel { max_task_count, ..plan.graph.cost_model },
+            divides_early: plan.policy.divides_early,
             affordable_count: self.query.count_affordable_helpers(),
             is_delay_shared: match estimate.is_slow {
                 true => self.are_peers_slow.load(Ordering::Relaxed),
@@ -328,6 +354,30 @@ mod tests {
         let piece_counts =
             [0.7, 0.75, 0.9].map(|fraction| conditions.plan_split(fraction).map(|plan| plan.piece_count));
         assert_eq!(piece_counts, [None, Some(6), Some(8)]);
+    }
+
+    #[test]
+    fn cell_that_would_end_after_all_its_peers_is_divided_once_a_fifth_have_committed() {
+        let count_early_pieces = |remaining_seconds, committed_fraction| {
+            let estimate = Estimate {
+                is_contended: true,
+                has_rate: true,
+                running_seconds: 2.0,
+                finished_work_seconds: 0.4,
+                ..create_estimate(remaining_seconds, 0.8)
+            };
+            let conditions = Conditions {
+                estimate,
+                is_congested: true,
+                divides_early: true,
+                max_piece_count: 8,
+                peer_count: 214,
+                ..Conditions::default()
+            };
+            conditions.plan_split(committed_fraction).map(|plan| plan.piece_count)
+        };
+        assert_eq!([0.1, 0.3].map(|fraction| count_early_pieces(6.0, fraction)), [None, Some(4)]);
+        assert_eq!([0.3, 0.6].map(|fraction| count_early_pieces(2.5, fraction)), [None, Some(4)]);
     }
 
     #[test]

@@ -78,6 +78,7 @@ fn query_finishes_with_every_speed_mechanism_off() {
     let policy = Policy {
         replaces_stragglers: false,
         max_piece_count: 1,
+        divides_early: false,
         forces_division: false,
         steals_overdue_tasks: false,
         races_final_task: false,
