@@ -6,6 +6,7 @@ use anyhow::Result;
 use coldq_aws::ObjectLocation;
 use coldq_profile::{Impairment, NodeState, probe_node};
 use coldq_store::Redundancy;
+use tokio::time::sleep;
 
 use crate::support::samples::*;
 use crate::support::*;
@@ -89,6 +90,20 @@ async fn slow_node_is_named_and_taken_back() -> Result<()> {
     assert_eq!(cluster.wait_for_impaired_nodes(&[Node::Store(3)]).await?, [Impairment::Slow]);
     cluster.network.isolate_nodes(&[]);
     cluster.wait_until_none_is_avoided().await
+}
+
+#[tokio::test]
+async fn slow_node_is_named_after_a_stall_of_all_links() -> Result<()> {
+    let cluster = start_cluster(8, &[]).await?;
+    sleep(Duration::from_millis(600)).await;
+
+    cluster
+        .network
+        .delay_links(|sender, _| Some(Duration::from_millis(if sender == Node::Store(3) { 300 } else { 0 })));
+    std::thread::sleep(Duration::from_millis(2300));
+
+    assert_eq!(cluster.wait_for_impaired_nodes(&[Node::Store(3)]).await?, [Impairment::Slow]);
+    Ok(())
 }
 
 #[tokio::test]

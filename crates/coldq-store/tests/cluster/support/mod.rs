@@ -98,7 +98,7 @@ impl Cluster {
         let addresses: Vec<String> = processes.values().map(|process| process.address.clone()).collect();
         let (index_peers, store_peers) = addresses.split_at(options.index_count);
         let admin = StoreAdmin::new(index_peers, store_peers, &ClusterSecret::from_text(SECRET));
-        let mut cluster = Self { admin, network: Network::default(), processes, directory };
+        let mut cluster = Self { admin, network: Network::new(), processes, directory };
         for node in cluster.list_nodes() {
             cluster.get_process(node).arguments = cluster.create_arguments(node, &options).await?;
             cluster.start_node(node)?;
@@ -225,13 +225,14 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until the status names exactly `nodes`, and returns their impairments.
+    /// Waits until the status names exactly `nodes` for the injected faults alone, and returns their impairments.
     pub async fn wait_for_impaired_nodes(&self, nodes: &[Node]) -> Result<Vec<Impairment>> {
         let mut impairments = Vec::new();
         wait_until(&format!("the impaired nodes are {nodes:?}"), async || {
             let named_nodes = self.admin.get_status().await.impaired_store_nodes;
             impairments = nodes.iter().filter_map(|&node| named_nodes.get(self.get_address(node)).copied()).collect();
-            Ok(impairments.len() == nodes.len() && named_nodes.len() == nodes.len())
+            let has_named_all = impairments.len() == nodes.len() && named_nodes.len() == nodes.len();
+            Ok(has_named_all && !self.network.has_stalled_recently())
         })
         .await?;
         Ok(impairments)

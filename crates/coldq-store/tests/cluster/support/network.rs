@@ -8,8 +8,15 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
 use super::Node;
+
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// With a test's own delay of 300 ms, a longer stall makes a ping time out.
+const MIN_STALL: Duration = Duration::from_millis(300);
+/// After a stall, the nodes probe their peers within a second, and their older reports expire within two more.
+const STALL_RECOVERY_TIME: Duration = Duration::from_secs(3);
 
 /// The bytes of one read.
 pub struct Segment<'a> {
@@ -24,13 +31,45 @@ pub struct Segment<'a> {
 /// Returns the delay of a segment, or `None` if it cannot pass.
 type LinkRule = Box<dyn Fn(&Segment) -> Option<Duration> + Send + Sync>;
 
-#[derive(Default)]
 pub struct Network {
     rule: watch::Sender<Option<LinkRule>>,
     proxies: JoinSet<io::Result<()>>,
+    stall_record: watch::Receiver<StallRecord>,
+}
+
+struct StallRecord {
+    check_time: Instant,
+    recovery_time: Instant,
 }
 
 impl Network {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        let (sender, stall_record) = watch::channel(StallRecord { check_time: now, recovery_time: now });
+        let mut proxies = JoinSet::new();
+        proxies.spawn(async move {
+            loop {
+                sleep(STALL_CHECK_INTERVAL).await;
+                sender.send_modify(|record| {
+                    let now = Instant::now();
+                    if now - record.check_time > MIN_STALL {
+                        eprintln!("the proxies stalled for {:?}", now - record.check_time);
+                        record.recovery_time = now + STALL_RECOVERY_TIME;
+                    }
+                    record.check_time = now;
+                });
+            }
+        });
+        Self { rule: watch::Sender::default(), proxies, stall_record }
+    }
+
+    /// Returns whether the nodes may still react to a stall of the test's thread, which runs all proxies. Such a stall
+    /// cuts every link, so it is a fault that the test did not inject.
+    pub fn has_stalled_recently(&self) -> bool {
+        let record = self.stall_record.borrow();
+        record.check_time.elapsed() > MIN_STALL || Instant::now() < record.recovery_time
+    }
+
     /// Returns the address at which `source` reaches `target`.
     pub async fn add_link(&mut self, source: Node, target: Node, target_address: &str) -> io::Result<String> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
@@ -105,7 +144,7 @@ impl Link {
             };
             self.rule.wait_for(is_open).await.map(drop).map_err(io::Error::other)?;
             if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
-                tokio::time::sleep(delay).await;
+                sleep(delay).await;
             }
             if byte_count == 0 {
                 return Ok(());
