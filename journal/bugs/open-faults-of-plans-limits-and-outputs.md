@@ -35,4 +35,3 @@ AWS4 and CON8 give wrong answers, and have a fix left to try: a cryptographic di
 | LIM10 | A large refresh starves beside insertions | Each insertion discards the attempt | `test_refresh_issues.py` |
 | LIM11 | Creating a view ignores `--timeout` | Files × spans are hashed synchronously | the same, *slow* |
 | LIM16 | A view with 40,000 partitions in one file never refreshes | A span cannot be divided | the same, *slow* |
-| LIM15 | Throttled scans keep their small requests | Each query starts with the whole request rate | `test_throttling_issues.py`, *slow* |

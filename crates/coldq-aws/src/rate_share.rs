@@ -6,6 +6,7 @@
 //! alternatives.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -43,6 +44,7 @@ struct State {
     peak_rate: Option<f64>,
     /// Since the last 503.
     success_count: f64,
+    throttling_time: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -55,6 +57,16 @@ pub struct RateShare {
 pub struct RequestTicket {
     share: Arc<RateShare>,
     number: Mutex<f64>,
+    /// True until the request is sent, and again after a 503.
+    is_waiting: AtomicBool,
+}
+
+impl Drop for RequestTicket {
+    fn drop(&mut self) {
+        if *self.is_waiting.get_mut() {
+            self.share.update_state().supply += 1.0;
+        }
+    }
 }
 
 fn count_burst_requests(requests_per_second: f64) -> f64 {
@@ -72,12 +84,18 @@ impl RateShare {
             update_time: Instant::now(),
             peak_rate: None,
             success_count: 0.0,
+            throttling_time: None,
         };
         Arc::new(Self { state: Mutex::new(state) })
     }
 
     pub fn get_requests_per_second(&self) -> f64 {
         self.update_state().requests_per_second
+    }
+
+    /// Returns the time of the latest 503.
+    pub fn get_throttling_time(&self) -> Option<Instant> {
+        self.state.lock().throttling_time
     }
 
     /// Returns how many requests could be sent without waiting. It is negative if some are waiting.
@@ -89,7 +107,11 @@ impl RateShare {
     pub fn take_ticket(self: &Arc<Self>) -> Arc<RequestTicket> {
         let mut state = self.update_state();
         state.ticket_count += 1.0;
-        Arc::new(RequestTicket { share: Arc::clone(self), number: Mutex::new(state.ticket_count) })
+        Arc::new(RequestTicket {
+            share: Arc::clone(self),
+            number: Mutex::new(state.ticket_count),
+            is_waiting: true.into(),
+        })
     }
 
     fn update_state(&self) -> MutexGuard<'_, State> {
@@ -116,7 +138,7 @@ impl RateShare {
         let number = state.supply.min(state.ticket_count);
         (state.requests_per_second, state.supply) = (min_rate.max(rate * factor), number - 1.0);
         state.peak_rate.get_or_insert(rate);
-        state.success_count = 0.0;
+        (state.success_count, state.throttling_time) = (0.0, Some(Instant::now()));
         number
     }
 }
@@ -136,10 +158,12 @@ impl RequestTicket {
         while let Some(delay) = self.compute_delay() {
             sleep(delay).await;
         }
+        self.is_waiting.store(false, Ordering::Relaxed);
         let sending_rate = self.share.get_requests_per_second();
         let result = attempt.await;
         if result.as_ref().is_err_and(|error| error.kind == CloudErrorKind::Throttled) {
             *self.number.lock() = self.share.record_throttling(sending_rate);
+            self.is_waiting.store(true, Ordering::Relaxed);
         } else {
             self.share.update_state().success_count += 1.0;
         }

@@ -106,7 +106,7 @@ impl Connection {
     }
 
     pub(crate) fn create_request(&self, sql: &str, timeout: Duration) -> QueryRequest {
-        QueryRequest { user: self.user.clone(), ..QueryRequest::new(sql, timeout) }
+        QueryRequest { user: self.user.clone(), joins_queue: true, ..QueryRequest::new(sql, timeout) }
     }
 
     /// Returns a connection whose dataset versions name `statement`.

@@ -4,6 +4,7 @@
 //! Everything else (heartbeats, claims, backups) only decides who attempts a task and when. `docs/protocol.md` gives
 //! the rules.
 
+mod admission;
 mod call_log;
 mod client;
 mod client_lease;

@@ -133,6 +133,9 @@ impl Query {
 
     pub fn describe_timeout(&self, last_launch_error: Option<String>) -> QueryFailure {
         let mut failure = describe_timeout(self.plan.started_unix_ms..self.plan.deadline_unix_ms);
+        failure
+            .message
+            .extend(self.get_queue_time().map(|time| format!("; it had waited {time:.1?} for older queries")));
         failure.message.extend(last_launch_error.map(|error| format!("; the last launch error was: {error}")));
         failure
     }

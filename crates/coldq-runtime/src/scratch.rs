@@ -219,9 +219,9 @@ pub async fn delete_locations(platform: &Platform, locations: Vec<ObjectLocation
     try_join_all(keys_by_bucket.iter().map(|(bucket, keys)| platform.delete_objects(bucket, keys))).await.map(drop)
 }
 
-/// Deletes the running signals, and then all other scratch objects. Call it only after the outcome exists.
+/// Deletes the running signals and the ticket, and then all other scratch objects. Call it only after the outcome exists.
 pub async fn delete_scratch(platform: &Platform, plan: &Plan) -> Result<(), CloudError> {
-    delete_locations(platform, plan.list_running_signals()).await?;
+    delete_locations(platform, plan.list_running_signals().into_iter().chain(plan.locate_ticket()).collect()).await?;
     let deletions = plan.list_scratch_prefixes().map(async |prefix| {
         let keys: Vec<String> = platform.list_objects(&prefix).await?.into_iter().map(|object| object.key).collect();
         platform.delete_objects(&prefix.bucket, &keys).await

@@ -56,6 +56,13 @@ pub struct FetchedRanges {
     parts: Vec<(u64, Bytes)>,
 }
 
+/// The items must be disjoint.
+impl FromIterator<Self> for FetchedRanges {
+    fn from_iter<I: IntoIterator<Item = Self>>(items: I) -> Self {
+        Self { parts: items.into_iter().flat_map(|item| item.parts).sorted_by_key(|(offset, _)| *offset).collect() }
+    }
+}
+
 impl FetchedRanges {
     fn get_byte_count(&self) -> u64 {
         self.parts.iter().map(|(_, bytes)| bytes.len() as u64).sum()

@@ -17,7 +17,7 @@ pub(super) enum HandleState {
     Ended(Box<Outcome>),
 }
 
-pub(super) fn create_cancellation() -> QueryFailure {
+pub(crate) fn create_cancellation() -> QueryFailure {
     QueryFailure::new(FailureKind::Cancelled, "the query was cancelled")
 }
 

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{QueryClient, StoredQuery};
 use crate::RuntimeError;
+use crate::admission::locate_queue;
 use crate::outcome::read_outcome;
 use crate::result_files::delete_unnamed_files;
 
@@ -77,11 +78,15 @@ impl QueryClient {
             let is_old = clock.get_time_since(query_id.get_created_unix_ms()) > UNRECORDED_QUERY_TIMEOUT;
             ended_ids.contains(&query_id) || !recorded_ids.contains(&query_id) && is_old && is_unused
         };
+        // A client that still runs stores its ticket again within seconds.
+        let queue = locate_queue(&self.deployment);
         let deletions = (0..self.deployment.scratch_bucket_count).map(async |bucket_index| {
             let prefix = self.deployment.locate_scratch_prefix(bucket_index);
             let mut objects = self.platform.list_objects(&prefix).await?;
-            objects
-                .retain(|object| parse_query_id(&prefix, object).is_some_and(|query_id| is_garbage(query_id, object)));
+            objects.retain(|object| {
+                parse_query_id(&prefix, object).is_some_and(|query_id| is_garbage(query_id, object))
+                    || object.key.starts_with(&queue.key)
+            });
             let keys: Vec<String> = objects.iter().map(|object| object.key.clone()).collect();
             self.platform.delete_objects(&prefix.bucket, &keys).await.map(|()| objects)
         });

@@ -20,14 +20,16 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+use self::handle::HandleState;
 pub use self::handle::QueryHandle;
-use self::handle::{HandleState, create_cancellation};
+pub(crate) use self::handle::create_cancellation;
 pub use self::history::{HistoryEntry, HistoryFilter};
 pub use self::maintenance::GarbageReport;
 pub use self::progress::{QueryProgress, StageProgress};
 pub use self::result::ResultStream;
 use self::supervision::SupervisedQuery;
 pub(crate) use self::supervision::{FIRST_POLL_AGE, compute_poll_interval};
+use crate::admission::wait_for_admission;
 use crate::error::convert_to_failure;
 use crate::outcome::{create_outcome, describe_timeout, read_outcome};
 use crate::plan::{CompiledPlan, SharedPayload, compile_plan};
@@ -52,6 +54,8 @@ pub struct QueryRequest {
     /// The client will not wait for the outcome. `submit_query` then returns only once a coordinator runs or the query
     /// has ended.
     pub is_detached: bool,
+    /// A wide query that is not detached waits for older ones while the cloud is overloaded. See `crate::admission`.
+    pub joins_queue: bool,
     /// Fills [`coldq_protocol::QueryStatistics::attempts`].
     pub records_timeline: bool,
     /// The requests that planning made. They count toward the query's cost.
@@ -75,6 +79,7 @@ impl QueryRequest {
             timeout,
             cost_limit_dollars: None,
             is_detached: false,
+            joins_queue: false,
             records_timeline: false,
             planning_usage: Usage::default(),
             input_query_ids: Vec::new(),
@@ -118,11 +123,16 @@ impl QueryClient {
     }
 
     /// Launches a query, and returns once its record is stored. The launch does not wait for the record.
-    pub async fn submit_query(&self, request: QueryRequest, graph: &StageGraph) -> Result<QueryHandle, RuntimeError> {
+    pub async fn submit_query(
+        &self,
+        mut request: QueryRequest,
+        graph: &StageGraph,
+    ) -> Result<QueryHandle, RuntimeError> {
         if request.timeout > MAX_TIMEOUT {
             return Err(RuntimeError::TimeoutTooLong(request.timeout));
         }
         let platform = self.platform.synchronize_clock();
+        let ticket_id = wait_for_admission(&platform, &self.deployment, &self.policy, &mut request, graph).await?;
         let now_unix_ms = platform.get_unix_ms();
         let started_unix_ms = platform.convert_local_time(convert_to_unix_ms(request.started_at)).min(now_unix_ms);
         let record = QueryRecord {
@@ -137,7 +147,7 @@ impl QueryClient {
             context: request.context.clone(),
         };
         let CompiledPlan { plan, payload, blob_parts } =
-            compile_plan(graph, &record, &request, &self.deployment, &self.policy)?;
+            compile_plan(graph, &record, &request, &self.deployment, &self.policy, ticket_id)?;
         let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
         // Once a worker is invoked, only a stored outcome can end the query.
         if query.is_timeout_due() {

@@ -109,7 +109,7 @@ impl SupervisedQuery {
                     || query.get_age() > SINGLE_WORKER_CLEANUP_AGE * 2
             });
             if query.ended.run_until_cancelled(has_scratch).await.is_some() {
-                query.renew_client_lease().await;
+                futures::join!(query.renew_client_lease(), query.hold_ticket());
             }
         };
         *handle.lease_task.lock() = Some(AbortOnDropHandle::new(tokio::spawn(hold_lease)));

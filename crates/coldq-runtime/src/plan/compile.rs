@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use coldq_protocol::cost::MAX_WORKER_COUNT;
 use coldq_protocol::schedule::{Observations, schedule_from_estimates};
-use coldq_protocol::{Deployment, QueryRecord, StageGraph};
+use coldq_protocol::{Deployment, QueryId, QueryRecord, StageGraph};
 
 use super::blobs::BlobCompressor;
 use super::buckets::count_buckets;
@@ -32,6 +32,7 @@ pub fn compile_plan(
     request: &QueryRequest,
     deployment: &Deployment,
     policy: &Policy,
+    ticket_id: Option<QueryId>,
 ) -> Result<CompiledPlan, RuntimeError> {
     graph.validate_stages().map_err(RuntimeError::InvalidGraph)?;
     let mut graph = graph.clone();
@@ -48,6 +49,7 @@ pub fn compile_plan(
         records_timeline: request.records_timeline,
         planning_usage: request.planning_usage,
         is_detached: request.is_detached,
+        ticket_id,
         worker_count: 0,
         peak_worker_count: 0,
         bucket_count: 0,

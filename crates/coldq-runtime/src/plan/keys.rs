@@ -1,4 +1,4 @@
-//! The names of a query's scratch objects. Each starts with the query's ID.
+//! The names of a query's scratch objects. Each starts with the query's ID, unlike its [ticket](crate::admission).
 //!
 //! | Name | Written with | Contents |
 //! |---|---|---|
@@ -25,6 +25,7 @@ use std::fmt;
 use coldq_aws::ObjectLocation;
 
 use super::{MAX_COORDINATOR_COUNT, Phase, Plan, TaskId};
+use crate::admission::locate_ticket;
 use crate::commit_object::SegmentId;
 use crate::launch_limit::PermitKind;
 
@@ -119,6 +120,10 @@ impl Plan {
     /// Returns a prefix, which the index of a permit follows.
     pub fn locate_permits(&self, kind: PermitKind) -> ObjectLocation {
         self.locate_scratch(self.bucket_count - 1, format_args!("permit.{}.", kind as u8))
+    }
+
+    pub fn locate_ticket(&self) -> Option<ObjectLocation> {
+        self.ticket_id.map(|ticket_id| locate_ticket(&self.deployment, ticket_id))
     }
 
     pub fn list_running_signals(&self) -> Vec<ObjectLocation> {

@@ -51,6 +51,8 @@ pub struct Plan {
     /// What the client used before the launch.
     pub planning_usage: Usage,
     pub is_detached: bool,
+    /// See [`crate::admission`].
+    pub ticket_id: Option<QueryId>,
     /// The workers that the client launches.
     pub worker_count: u32,
     /// The most workers that run at once if the estimates are right.

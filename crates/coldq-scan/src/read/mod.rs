@@ -6,6 +6,7 @@
 mod file_plan;
 mod filter_order;
 mod oversized;
+mod paced_fetch;
 mod page_pruning;
 mod prefetch;
 mod progress;
@@ -112,13 +113,13 @@ impl ReadContext {
     }
 
     async fn fetch_ranges(&self, file: &OpenFile, requests: Vec<Range<u64>>) -> Result<FetchedRanges> {
-        file.fetch_needed_ranges(self.store.as_ref(), &self.counters, &requests, &requests).await
+        file.fetch_needed_ranges(self.store.as_ref(), &self.counters, requests.clone(), &requests).await
     }
 
     /// The result does not own the context.
     fn create_fetch(&self, file: Arc<OpenFile>, requests: Vec<Range<u64>>, needed_ranges: Vec<Range<u64>>) -> Fetch {
         let (store, counters) = (Arc::clone(&self.store), Arc::clone(&self.counters));
-        async move { file.fetch_needed_ranges(store.as_ref(), &counters, &requests, &needed_ranges).await }.boxed()
+        async move { file.fetch_needed_ranges(store.as_ref(), &counters, requests, &needed_ranges).await }.boxed()
     }
 
     async fn read_footer(&self, file: &OpenFile) -> Result<(FileIndex, ParquetMetaData)> {
@@ -146,19 +147,6 @@ impl OpenFile {
     fn create_reader<'a>(&'a self, store: &'a dyn ObjectStore) -> ObjectReader<'a> {
         let (location, etag, size) = (&self.location, &self.file.etag, self.file.size);
         ObjectReader { store, location, etag, size, rate_share: Some(&self.rate_share) }
-    }
-
-    async fn fetch_needed_ranges(
-        &self,
-        store: &dyn ObjectStore,
-        counters: &ScanCounters,
-        requests: &[Range<u64>],
-        needed_ranges: &[Range<u64>],
-    ) -> Result<FetchedRanges> {
-        let fetched =
-            self.create_reader(store).fetch_needed_ranges(requests, needed_ranges).await.map_err(convert_error)?;
-        counters.bytes_scanned.fetch_add(request_budget::count_bytes(requests), Ordering::Relaxed);
-        Ok(fetched)
     }
 
     fn compute_request_worth(&self) -> u64 {

@@ -310,7 +310,7 @@ impl Prefetcher {
     fn receive_unit(&mut self, started: StartedUnit, bytes: Arc<FetchedRanges>) {
         self.in_flight_request_count -= started.request_count;
         if started.unit.phase != FetchPhase::FilterColumns {
-            let arrival = self.window.describe_arrival(started.arrival_time);
+            let arrival = self.window.describe_arrival(&started.unit.file.rate_share, started.arrival_time);
             self.fetched.insert(started.unit.sequence_number, (started, bytes, arrival));
             return;
         }

@@ -82,8 +82,10 @@ impl PrefetchWindow {
         self.has_stalled = true;
     }
 
-    /// `arrival_time` is the unit's result of [`estimate_arrival_time`].
-    pub fn describe_arrival(&self, arrival_time: Instant) -> UnitArrival {
+    /// `arrival_time` is the unit's result of [`estimate_arrival_time`]. A delay by 503s does not count, since it calls for
+    /// larger requests, and so for a larger window.
+    pub fn describe_arrival(&self, share: &RateShare, arrival_time: Instant) -> UnitArrival {
+        let arrival_time = share.get_throttling_time().map_or(arrival_time, |time| time.max(arrival_time));
         let fetch_delay_seconds = arrival_time.elapsed().as_secs_f64();
         let is_prompt = self.has_stalled && fetch_delay_seconds < CONGESTED_DELAY_SECONDS;
         UnitArrival { arrival_time, fetch_delay_seconds, is_prompt }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_aws::{CloudError, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
+use coldq_aws::{CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
+use coldq_profile::TokenBucket;
 use coldq_scan::TaskAssignment;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::fixture::{Fixture, encode_id_file, encode_wide_file, plan_scan, run_query};
 use crate::tasks::run_tasks;
@@ -24,18 +25,25 @@ struct SlowLink {
     idle_time: Mutex<Instant>,
     /// How long each request waited for the earlier ones.
     queue_times: Mutex<Vec<Duration>>,
+    /// What other queries leave of the prefix's rate. A request beyond it gets a 503.
+    rate_limit: Mutex<Option<TokenBucket>>,
 }
 
 impl SlowLink {
     fn new(store: &Arc<dyn ObjectStore>, bytes_per_second: f64, tail_latency: Duration) -> Arc<Self> {
         let (idle_time, queue_times) = (Mutex::new(Instant::now()), Mutex::default());
-        Arc::new(Self { store: Arc::clone(store), bytes_per_second, tail_latency, idle_time, queue_times })
+        let rate_limit = Mutex::default();
+        Arc::new(Self { store: Arc::clone(store), bytes_per_second, tail_latency, idle_time, queue_times, rate_limit })
     }
 }
 
 #[async_trait]
 impl ObjectStore for SlowLink {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
+        if self.rate_limit.lock().await.as_mut().is_some_and(|limit| !limit.try_take(1.0, Instant::now())) {
+            sleep(Duration::from_millis(30)).await;
+            return Err(CloudError::new(CloudErrorKind::Throttled, "SlowDown"));
+        }
         let (discarded_bytes, progress) = (options.discarded_ranges.count_bytes(), Arc::clone(&options.progress));
         let output = self.store.get_object(location, options).await?;
         let (start_time, byte_count) =
@@ -76,8 +84,6 @@ impl ObjectStore for SlowLink {
 
 #[tokio::test(start_paused = true)]
 async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
-    const ROW_GROUP_COUNT: f64 = 300.0;
-    let (needed_bytes, gap_bytes) = (0.2e6, 1.2e6);
     let (mut fixture, session) = Fixture::load_files(vec![encode_wide_file(1_250_000, 25_000); 6]).await?;
     let (scan, store) = (plan_scan(&session, "SELECT id FROM t").await?, fixture.store.clone());
     for (task_count, bytes_per_second) in itertools::iproduct!([50, 165, 500, 2000], [20e6, 75e6, 130e6, 250e6]) {
@@ -89,19 +95,54 @@ async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
         let (_, request_count, byte_count) =
             fixture.measure_reads(run_tasks(&fixture, &session, scan, task_count, 0..1, 1)).await?;
 
-        let compute_seconds = |request_count: f64| {
-            let byte_count = ROW_GROUP_COUNT * needed_bytes + (ROW_GROUP_COUNT - request_count) * gap_bytes;
-            (request_count * f64::from(task_count) / 4950.0 - 1.0).max(byte_count / bytes_per_second)
-        };
-        // Fewer requests would exceed 32 MiB each.
-        let best_seconds =
-            (13..=ROW_GROUP_COUNT as u32).map(|count| compute_seconds(count.into())).fold(f64::MAX, f64::min);
+        let best_seconds = compute_best_seconds(300, 0.2e6, 4950.0 / f64::from(task_count), bytes_per_second);
         let seconds = start_time.elapsed().as_secs_f64();
         assert!(
             seconds < 1.4 * best_seconds,
             "task_count={task_count}, bytes_per_second={bytes_per_second}: seconds={seconds}, \
              best_seconds={best_seconds}, request_count={request_count}, byte_count={byte_count}"
         );
+    }
+    Ok(())
+}
+
+/// Returns the least time for one column of `row_group_count` row groups of [`encode_wide_file`].
+fn compute_best_seconds(
+    row_group_count: u32,
+    needed_bytes: f64,
+    requests_per_second: f64,
+    bytes_per_second: f64,
+) -> f64 {
+    let compute_seconds = |request_count: u32| {
+        let byte_count = f64::from(row_group_count + 6 * (row_group_count - request_count)) * needed_bytes;
+        (f64::from(request_count) / requests_per_second - 1.0).max(byte_count / bytes_per_second)
+    };
+    // Fewer requests would exceed 32 MiB each.
+    (13..=row_group_count).map(compute_seconds).fold(f64::MAX, f64::min)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_throttled_task_makes_larger_requests() -> Result<()> {
+    for row_count in [25_000, 500] {
+        let (mut fixture, session) = Fixture::load_files(vec![encode_wide_file(row_count * 100, row_count); 6]).await?;
+        let (scan, store) = (plan_scan(&session, "SELECT id FROM t").await?, fixture.store.clone());
+        for rate in [10.0, 23.0, 100.0] {
+            let link = SlowLink::new(&store, 75e6, Duration::ZERO);
+            *link.rate_limit.lock().await = Some(TokenBucket::new(rate, rate, Instant::now()));
+            fixture.store = coldq_aws::wrap_store(link, Arc::default(), 0);
+            let assignment = TaskAssignment { splits: scan.get_splits().to_vec(), filter: None };
+            let (scan, start_time) = (scan.with_task_assignments(vec![assignment; 6]), Instant::now());
+
+            let rows = run_tasks(&fixture, &session, scan, 6, 0..1, 1).await?;
+
+            let seconds = start_time.elapsed().as_secs_f64();
+            let best_seconds = compute_best_seconds(600, 8.0 * row_count as f64, rate, 75e6);
+            assert!(
+                seconds < 1.3 * best_seconds + 2.0,
+                "row_count={row_count}, rate={rate}: seconds={seconds}, best_seconds={best_seconds}"
+            );
+            assert!(rows.concat().into_iter().eq((0..6).flat_map(|_| 0..100 * row_count as i64)), "the rows differ");
+        }
     }
     Ok(())
 }

@@ -121,8 +121,9 @@ impl Scenario {
         let (client, submitted_at) = (world.start_client().with_policy(policy.clone()), Instant::now());
         let request = world.create_request(Duration::from_secs(timeout_seconds));
         let wait_for_outcome = async {
-            let handle =
-                client.submit_query(QueryRequest { records_timeline: true, ..request }, &workload.graph).await?;
+            let handle = client
+                .submit_query(QueryRequest { records_timeline: true, joins_queue: true, ..request }, &workload.graph)
+                .await?;
             anyhow::Ok((handle.get_record().query_id, handle.wait_for_outcome().await?))
         };
         let result = wait_for_outcome.await;

@@ -1,5 +1,6 @@
 //! Tests of the runtime on the simulated cloud. Times in them are simulated, and so the same on every machine.
 
+mod admission;
 mod commit_lists;
 mod costs;
 mod decisions;

@@ -85,6 +85,7 @@ fn query_finishes_with_every_speed_mechanism_off() {
         invokes_twins: false,
         max_resident_count: 0,
         max_running_task_count: None,
+        max_contended_query_count: 0,
     };
     let measurements =
         run_with_seeds("chaos", 40, async |world| measure_query(&world, &workload, policy.clone(), false).await);

@@ -1,0 +1,175 @@
+//! Lets wide queries start in the order of their arrival while the cloud is overloaded.
+//!
+//! Queries that share cores, concurrency slots or a prefix's request rate all get slower, and then time out together.
+//! So each wide query has a **ticket** in one scratch prefix, which its client renews. The ticket is **blocking** while
+//! the query waits, starts, or finds its workers contended. A query starts once few older tickets are blocking.
+//!
+//! A query that cannot read the queue starts. See `journal/admission.md`.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldq_aws::{CloudError, ObjectLocation, ObjectSummary, convert_to_unix_ms};
+use coldq_protocol::{Deployment, FailureKind, QueryFailure, QueryId, StageGraph};
+use futures::future::join;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::create_cancellation;
+use crate::query::Query;
+use crate::scratch::delete_locations;
+use crate::worker_census::{list_query, take_census};
+use crate::{Platform, Policy, QueryRequest};
+
+/// Forty narrower queries have fewer workers than one of full width, and would notice the ticket's round trip.
+const MIN_QUEUED_TASK_COUNT: u32 = 32;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The client of an older ticket has gone. S3's timestamps are in whole seconds, and an overloaded store is slow.
+const TICKET_LIFETIME: Duration = Duration::from_secs(6);
+/// Longer queries, such as the steps of `table optimize`, would keep the others waiting for most of their timeout.
+const MAX_BLOCKING_AGE: Duration = Duration::from_secs(20);
+/// A query that has seen no queue starts without an answer after this time.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// For each query that must start before this one does.
+const POLL_INTERVAL_STEP: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// After this part of its timeout, a query starts if it is near the head of the queue, and is otherwise refused. If all
+/// started then, none would end.
+const MAX_WAIT_FRACTION: f64 = 0.8;
+/// Workers that wait for their input are never contended, so this is less than half.
+const MIN_CONTENDED_WORKER_FRACTION: f64 = 0.25;
+const MIN_THROTTLED_REQUEST_FRACTION: f64 = 0.05;
+/// Any other ticket is empty, so a LIST shows which are blocking.
+const BLOCKING_BODY: Bytes = Bytes::from_static(b"1");
+
+pub fn locate_queue(deployment: &Deployment) -> ObjectLocation {
+    let prefix = deployment.locate_scratch_prefix(0);
+    ObjectLocation::new(prefix.bucket, prefix.key + "ticket.")
+}
+
+/// The time in `ticket_id` is that of the query's arrival.
+pub fn locate_ticket(deployment: &Deployment, ticket_id: QueryId) -> ObjectLocation {
+    let queue = locate_queue(deployment);
+    ObjectLocation::new(queue.bucket, format!("{}{ticket_id}", queue.key))
+}
+
+/// Returns the tickets that are renewed, from the newest to the oldest, and deletes the others.
+async fn list_tickets(platform: &Platform, deployment: &Deployment) -> Result<Vec<ObjectSummary>, CloudError> {
+    let queue = locate_queue(deployment);
+    let mut tickets = platform.list_objects(&queue).await?;
+    let expired_tickets =
+        tickets.extract_if(.., |ticket| platform.get_time_since(ticket.modified_unix_ms) > TICKET_LIFETIME);
+    let expired_keys: Vec<String> = expired_tickets.map(|ticket| ticket.key).collect();
+    if !expired_keys.is_empty() {
+        platform.delete_objects(&queue.bucket, &expired_keys).await?;
+    }
+    Ok(tickets)
+}
+
+/// Stores the ticket, and keeps `predecessor_count` at the number of queries that must start before this one. Returns
+/// once there is none.
+async fn wait_for_predecessors(
+    platform: &Platform,
+    deployment: &Deployment,
+    policy: &Policy,
+    location: &ObjectLocation,
+    predecessor_count: &mut u32,
+) {
+    let count_predecessors = async || {
+        let tickets = list_tickets(platform, deployment).await.ok()?;
+        let older_count = tickets.iter().filter(|ticket| ticket.key > location.key && ticket.size > 0).count() as u32;
+        Some((older_count + 1).saturating_sub(policy.max_contended_query_count))
+    };
+    let renew_ticket = async || platform.write_object(location, &[BLOCKING_BODY]).await.ok();
+    let first_count = async { *predecessor_count = count_predecessors().await.unwrap_or(0) };
+    timeout(FIRST_REQUEST_TIMEOUT, join(first_count, renew_ticket())).await.ok();
+    let mut renewal_time = Instant::now();
+    while *predecessor_count > 0 {
+        sleep((POLL_INTERVAL_STEP * *predecessor_count).min(MAX_POLL_INTERVAL)).await;
+        if renewal_time.elapsed() > RENEWAL_INTERVAL {
+            renewal_time = Instant::now();
+            renew_ticket().await;
+        }
+        *predecessor_count = count_predecessors().await.unwrap_or(*predecessor_count);
+    }
+}
+
+/// Returns the ID of the query's ticket, if it needs one, once it may start. Adds the requests to its planning usage.
+pub async fn wait_for_admission(
+    platform: &Platform,
+    deployment: &Deployment,
+    policy: &Policy,
+    request: &mut QueryRequest,
+    graph: &StageGraph,
+) -> Result<Option<QueryId>, QueryFailure> {
+    let last_start = convert_to_unix_ms(request.started_at + request.timeout.mul_f64(MAX_WAIT_FRACTION));
+    let max_wait = platform.get_time_until(platform.convert_local_time(last_start));
+    let is_wide = graph.stages.iter().any(|stage| stage.task_count >= MIN_QUEUED_TASK_COUNT);
+    let is_exempt = !request.joins_queue || request.is_detached || policy.max_contended_query_count == 0;
+    if is_exempt || !is_wide || max_wait.is_zero() {
+        return Ok(None);
+    }
+    let platform = platform.clone().with_new_request_counts();
+    let ticket_id = QueryId::new(platform.get_unix_ms(), platform.draw_random_bits());
+    let (location, mut predecessor_count) = (locate_ticket(deployment, ticket_id), 0);
+    let wait = wait_for_predecessors(&platform, deployment, policy, &location, &mut predecessor_count);
+    let failure = if request.interrupt.run_until_cancelled(timeout(max_wait, wait)).await.is_none() {
+        create_cancellation()
+    } else if predecessor_count > policy.max_contended_query_count {
+        let message = format!(
+            "the query was not started, because the cloud is overloaded: after {max_wait:.1?}, {predecessor_count} \
+             older queries still had to start or end; run it again, or raise the timeout"
+        );
+        QueryFailure::new(FailureKind::Timeout, message)
+    } else {
+        request.planning_usage = request.planning_usage.add_scaled(&platform.count_requests(), 1.0);
+        return Ok(Some(ticket_id));
+    };
+    timeout(FIRST_REQUEST_TIMEOUT, delete_locations(&platform, vec![location])).await.ok();
+    Err(failure)
+}
+
+impl Query {
+    /// Returns `None` unless the query has waited for others.
+    pub fn get_queue_time(&self) -> Option<Duration> {
+        let queue_ms = self.plan.launched_unix_ms.saturating_sub(self.plan.ticket_id?.get_created_unix_ms());
+        Some(Duration::from_millis(queue_ms)).filter(|&time| time > 2 * FIRST_REQUEST_TIMEOUT)
+    }
+
+    /// Renews the query's ticket, if it has one, until the query has ended. Scratch cleanup deletes it.
+    pub async fn hold_ticket(&self) {
+        let Some(location) = self.plan.locate_ticket() else { return };
+        let mut is_blocking = true;
+        let renew_ticket = async {
+            while self.get_age() < MAX_BLOCKING_AGE {
+                sleep(RENEWAL_INTERVAL).await;
+                if let Ok(Ok(is_contended)) = timeout(RENEWAL_INTERVAL, self.check_is_contended()).await {
+                    is_blocking = is_contended;
+                }
+                let body = if is_blocking { BLOCKING_BODY } else { Bytes::new() };
+                self.scratch.write_object(&location, vec![body]).await.ok();
+            }
+        };
+        self.ended.run_until_cancelled(renew_ticket).await;
+    }
+
+    /// Returns true if the workers lack cores, slots or requests. It also does while too few queries run for one to wait,
+    /// which saves the census.
+    async fn check_is_contended(&self) -> Result<bool, CloudError> {
+        let ticket_count = list_tickets(&self.platform, &self.plan.deployment).await?.len();
+        if ticket_count <= self.plan.policy.max_contended_query_count as usize
+            || self.is_launch_throttled.load(Ordering::Relaxed)
+        {
+            return Ok(true);
+        }
+        let census = take_census(self, &list_query(self).await?).await?;
+        let workers = &census.running_workers;
+        let is_contended =
+            |heartbeat| self.find_recent_progress(heartbeat).is_none_or(|progress| progress.is_contended);
+        let contended_count = workers.iter().filter(|(heartbeat, _)| is_contended(heartbeat)).count();
+        let request_count = census.usage.read_request_count + census.usage.write_request_count;
+        Ok(contended_count as f64 >= workers.len() as f64 * MIN_CONTENDED_WORKER_FRACTION
+            || workers.iter().any(|(_, body)| body.is_launch_throttled)
+            || census.usage.throttled_request_count as f64 > request_count as f64 * MIN_THROTTLED_REQUEST_FRACTION)
+    }
+}
