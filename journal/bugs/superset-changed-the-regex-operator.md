@@ -6,4 +6,4 @@
 - Fix: the package registers a subclass of that dialect, which parses `~` as `regexp_matches`. A comparison of 45 expressions before and after
   the rewrite found three more wrong answers, which it also fixes: `0x10` became 0, `list_sort(x, 'DESC')` lost its order, and `a !~ b IS NULL` its precedence.
 - Cost: none. The project's test patches its newer sqlglot to behave as version 28. The tester's script was rerun with the real Superset.
-- Test: `test_superset_rewrites_a_statement_without_changing_its_rows` in `tests/client/test_python_conventions.py`.
+- Test: `test_limited_query_has_the_rows_of_its_text` in `tests/client/test_superset.py`.

@@ -6,4 +6,4 @@
 - Fix: the package registers an engine specification, with DuckDB's dialect and time grains.
 - Cost: statements are still rewritten, so they depend on sqlglot as they do for DuckDB. The project's test replaces Superset by stubs, because its dependencies
   conflict with the tests'. The tester's script was rerun with the real one.
-- Test: `test_superset_rewrites_a_statement_without_changing_its_rows` in `tests/client/test_python_conventions.py`.
+- Test: `test_limited_query_has_the_rows_of_its_text` in `tests/client/test_superset.py`.

@@ -318,3 +318,26 @@ def test_error_after_a_creation_names_its_commit(coldq, backend, monkeypatch, ki
 def test_url_with_a_path_needs_a_bucket(backend):
     with pytest.raises(ValueError, match="write coldq://bucket/prefix"):
         ibis.connect("coldq:///bucket/prefix")
+
+
+@pytest.mark.parametrize("text", ["0.00025", "99.9999", "-1E-20", "1E+20", "0", "2.50000"])
+def test_decimal_literal_keeps_its_digits(backend, text):
+    prices, value = backend.sql("SELECT 100.0000::DECIMAL(12, 4) AS price"), Decimal(text)
+    row = prices.select(total=_.price + value, is_higher=_.price > value).to_pyarrow().to_pylist()[0]
+    assert row == {"total": 100 + value, "is_higher": value < 100}
+
+
+def test_decimal_literal_that_no_type_holds_is_refused(backend):
+    with pytest.raises(ibis.common.exceptions.IbisInputError, match="more than 38 digits"):
+        backend.execute(ibis.literal(Decimal("1E-39")))
+
+
+@pytest.mark.parametrize("value", ["'10:00:00.000000001'::TIME_NS", "TIME '24:00'"])
+def test_scalar_time_that_python_cannot_hold_is_refused(backend, value):
+    with pytest.raises(ValueError, match="to_arrow"):
+        backend.sql(f"SELECT {value} AS t").t.max().execute()
+
+
+def test_create_table_returns_its_own_rows_beside_a_temporary_table(backend):
+    assert backend.create_table("Hidden", {"a": [1, 2]}, temp=True).a.to_list() == [1, 2]
+    assert backend.create_table("hidden", {"a": [7]}).a.to_list() == [7]

@@ -3,14 +3,11 @@
 import re
 import sys
 from decimal import Decimal
-from importlib import metadata
-from types import SimpleNamespace
 
 import pandas
 import polars
 import pytest
 import sqlalchemy
-import sqlglot
 from sqlalchemy.dialects import registry
 
 ENTRY_POINT = ("coldq", "coldq.sqlalchemy_dialect", "ColdqDialect")
@@ -142,28 +139,3 @@ print(result.dict())
     variables["COLDQ_URL"] = f"s3://coldq/jupysql/{tmp_path.name}"
     stdout, stderr = start_process(sys.executable, "-c", script, variables=variables).communicate(timeout=120)
     assert "{'n': (1,)}" in stdout.splitlines(), stderr
-
-
-def test_superset_rewrites_a_statement_without_changing_its_rows(connection, monkeypatch):
-    # Superset's dependencies conflict with the tests', so these are stubs of version 6.1.
-    dialects = {}
-    modules = {
-        "superset.db_engine_specs.base": SimpleNamespace(BaseEngineSpec=object),
-        "superset.db_engine_specs.duckdb": SimpleNamespace(
-            DuckDBEngineSpec=SimpleNamespace(_time_grain_expressions={})
-        ),
-        "superset.sql.parse": SimpleNamespace(SQLGLOT_DIALECTS=dialects),
-    }
-    for name, module in modules.items():
-        monkeypatch.setitem(sys.modules, name, module)
-    # Superset has sqlglot 28, which reads `~` as a match of the whole text.
-    full_match_parser = sqlglot.parser.binary_range_parser(sqlglot.exp.RegexpFullMatch)
-    monkeypatch.setitem(
-        sqlglot.Dialect["duckdb"].parser_class.RANGE_PARSERS, sqlglot.TokenType.TILDE, full_match_parser
-    )
-    (entry_point,) = metadata.entry_points(group="superset.db_engine_specs", name="coldq")
-    dialect = dialects[entry_point.load().engine]
-    sql = """SELECT id / 1_000, id // 2, 'AB' ~ '^A', 'AB' !~ '^A', regexp_full_match('AB', 'A'),
-        'AB' !~ '^A' IS NULL, id NOT IN (1) IS NULL, list_sort([1, 2], 'DESC') FROM samples ORDER BY size NULLS FIRST"""
-    assert connection.sql(sqlglot.transpile(sql, read=dialect)[0]).to_rows() == connection.sql(sql).to_rows()
-    assert sqlglot.transpile("SELECT 0x10", read=dialect) == ["SELECT 16"]

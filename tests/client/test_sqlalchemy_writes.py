@@ -179,6 +179,22 @@ def test_sqlalchemy_1_neither_commits_nor_ends_a_transaction_by_itself(
     assert stdout.splitlines() == [f"[({value},)]" for value in expected_values], stderr
 
 
+@pytest.mark.parametrize("uses_driver_cursor", [False, True])
+def test_to_sql_commits_the_transaction_of_a_begin_listener(connection, engine, uses_driver_cursor):
+    def execute_begin(client):
+        (client.connection.cursor().execute if uses_driver_cursor else client.exec_driver_sql)("BEGIN")
+
+    sa.event.listen(engine, "begin", execute_begin)
+    frame = pandas.DataFrame({"n": [2, 3]})
+    for if_exists in ("fail", "append"):
+        assert frame.to_sql("t", engine, if_exists=if_exists, index=False) == 2
+    with engine.connect() as client:
+        client.begin()
+        frame.to_sql("t", client, if_exists="append", index=False)
+        client.rollback()
+    assert connection.sql("FROM t ORDER BY n").to_rows() == [(2,), (2,), (3,), (3,)]
+
+
 def test_pandas_does_not_end_the_failed_transaction_of_a_plain_connection(coldq, connection):
     connection.sql("CREATE TABLE t AS SELECT 1 AS n")
     connection.sql("BEGIN")

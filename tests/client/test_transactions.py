@@ -209,6 +209,19 @@ def test_unconfirmed_commit_is_unknown_and_keeps_its_files(installation, other):
     assert get_status(other, query_id) == ("unknown", None) and read_values(other) == [1, 2]
 
 
+def test_statement_does_not_commit_by_itself_after_close_has_ended_its_transaction(coldq, connection, other):
+    def close_during_conversion():
+        connection.close()
+        yield 2
+
+    connection.sql("CREATE TABLE replaced AS SELECT 1 AS n")
+    connection.sql("BEGIN")
+    connection.sql("DELETE FROM replaced")
+    with pytest.raises(coldq.InterfaceError, match="closed"):
+        connection.sql("INSERT INTO replaced FROM new_rows", tables={"new_rows": {"n": close_during_conversion()}})
+    assert other.sql("FROM replaced").to_rows() == [(1,)]
+
+
 def test_commit_after_close_is_an_error(coldq, connection, other):
     connection.sql("BEGIN")
     connection.sql("INSERT INTO t VALUES (2)")

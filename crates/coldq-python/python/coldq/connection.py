@@ -4,6 +4,7 @@ import json
 import os
 import re
 import sys
+import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
@@ -15,6 +16,7 @@ from typing import Any, Self, Unpack
 import pyarrow as pa
 
 from coldq import _native
+from coldq.call_stack import iterate_pandas_stack_frames
 from coldq.conversion import convert_to_unix_ms
 from coldq.cursor import Cursor
 from coldq.errors import InterfaceError, ProgrammingError
@@ -33,6 +35,7 @@ class Connection:
     def __init__(self, variables: Mapping[str, str], settings: Settings) -> None:
         self._native = _native.Connection(dict(variables))
         self._settings = settings
+        self._thread_state = threading.local()
         self.is_closed = False
 
     def __enter__(self) -> Self:
@@ -73,6 +76,10 @@ class Connection:
         elif self._native.has_transaction():
             self.sql("ROLLBACK", progress=False)
 
+    def _has_transaction_outside_pandas(self) -> bool:
+        """Returns true if this thread has an open transaction whose `BEGIN` did not run within a call of pandas."""
+        return self._native.has_transaction() and not getattr(self._thread_state, "is_begun_in_pandas", False)
+
     def _check_is_open(self) -> None:
         if self.is_closed:
             raise InterfaceError("the connection is closed")
@@ -111,13 +118,16 @@ class Connection:
         positional_values = [] if params is None or isinstance(params, Mapping) else params
         if hasattr(positional_values, "to_arrow"):
             positional_values = unwrap_value(positional_values)
-        return _native.Statement(
+        statement = _native.Statement(
             text,
             replace(self._settings.apply_options(options), has_own_time_zone=bool(options.get("time_zone"))),
             [convert_parameter(f"${number}", value) for number, value in enumerate(positional_values, 1)],
             {name: convert_parameter(f"${name}", value) for name, value in named_values.items()},
             {name: convert_table(name, table) for name, table in (tables or {}).items()},
         )
+        # Another thread may have called `close` during the conversions, and so have ended the statement's transaction.
+        self._check_is_open()
+        return statement
 
     def sql(
         self,
@@ -135,6 +145,8 @@ class Connection:
         """
         with self._guard_call(), ExitStack() as stack:
             statement = self._create_statement(text, params, tables, options)
+            if not self._native.has_transaction():
+                self._thread_state.is_begun_in_pandas = any(iterate_pandas_stack_frames())
             if progress is True or (progress is None and is_interactive()):
                 progress = stack.enter_context(show_progress_line())
             if not callable(progress):

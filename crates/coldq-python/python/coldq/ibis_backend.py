@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from decimal import Decimal
 from importlib import metadata
 from typing import Any
 from urllib.parse import ParseResult
@@ -19,12 +20,14 @@ from ibis.common.exceptions import IbisInputError, TableNotFound
 from sqlglot import expressions
 
 import coldq
-from coldq.conversion import convert_intervals, convert_to_pandas, convert_to_polars
+from coldq.conversion import NANOSECONDS_BY_UNIT, check_times, convert_intervals, convert_to_pandas, convert_to_polars
 from coldq.ibis_results import convert_result, is_lossy_conversion
 from coldq.ibis_timestamps import check_timestamp_literals, install_normalization
 from coldq.inputs import fold_name
 from coldq.iteration import require_complete_iteration
 from coldq.options import create_catalog_url, parse_url_options
+
+MAX_DECIMAL_PRECISION = 38
 
 install_normalization()
 
@@ -37,6 +40,16 @@ class TypeMapper(DuckDBType):
         if dtype.timezone is not None and (dtype.scale or 0) > 6:
             return expressions.DataType(this=expressions.DataType.Type.USERDEFINED, kind="TIMESTAMPTZ_NS")
         return super()._from_ibis_Timestamp(dtype)
+
+
+def choose_decimal_type(value: Decimal) -> dt.Decimal:
+    """Returns the default, `DECIMAL(18, 3)`, widened until it holds the finite `value`."""
+    integer_digits, _, fraction_digits = f"{value.copy_abs():f}".partition(".")
+    integer_count, fraction_count = len(integer_digits.lstrip("0")), len(fraction_digits.rstrip("0"))
+    if integer_count + fraction_count > MAX_DECIMAL_PRECISION:
+        raise IbisInputError(f"the literal {value} has more than {MAX_DECIMAL_PRECISION} digits; quantize it")
+    scale = max(fraction_count, min(3, MAX_DECIMAL_PRECISION - integer_count))
+    return dt.Decimal(max(18, integer_count + scale), scale)
 
 
 class NamedColumns(ops.Relation):
@@ -96,7 +109,9 @@ class Compiler(DuckDBCompiler):
         return self.cast(self.f.floor(super().visit_ExtractEpochSeconds(op, arg=arg)), dt.int64)
 
     def visit_NonNullLiteral(self, op: ops.Literal, *, value: Any, dtype: dt.DataType) -> Any:
-        """The default omits the offset of a repeated local hour."""
+        """The default omits the offset of a repeated local hour, and rounds a decimal to three places."""
+        if dtype.is_decimal() and dtype.scale is None and value.is_finite():
+            return self.cast(f"{value:f}", choose_decimal_type(value))
         if not dtype.is_timestamp():
             return super().visit_NonNullLiteral(op, value=value, dtype=dtype)
         timestamp = pandas.Timestamp(value)
@@ -121,6 +136,7 @@ def match_columns(names: Sequence[str], target_names: Sequence[str], target_desc
 def convert_to_expression_shape(table: pa.Table, expression: ibis.Expr, decimals_as_floats: bool) -> Any:
     """Returns a pandas frame for a table, a series for a column, and a Python value for a scalar."""
     if isinstance(expression, ibis.Scalar):
+        check_times(table, NANOSECONDS_BY_UNIT["us"])
         return table[0][0].as_py()
     frame = convert_to_pandas(table, decimals_as_floats)
     return frame if isinstance(expression, ibis.Table) else frame.iloc[:, 0]
@@ -276,7 +292,17 @@ class Backend(SQLBackend):
                 f"CREATE{' OR REPLACE' * overwrite} {kind} {self._quote_name(name, database)} AS {self.compile(table)}"
             )
             change_notes += self.con.sql(text)._change_notes
+            if kind != "TEMP TABLE" and self._is_temporary(name, database):
+                database = ("memory", "main")
             return self.table(name, database=database)
+
+    def _is_temporary(self, name: str, database: Any) -> bool:
+        """Returns true if `name` in `database` resolves to a temporary relation, which hides one of the catalog."""
+        catalog, database = self._split_database(database)
+        if catalog is not None or fold_name(database or "main") != b"main":
+            return False
+        relations = self.con.list_tables().items()
+        return any(kind == "temporary" and fold_name(other) == fold_name(name) for other, kind in relations)
 
     def create_table(
         self,

@@ -9,7 +9,7 @@ from typing import Any
 from sqlalchemy import event
 from sqlalchemy.engine import Connection, ExceptionContext
 
-from coldq.sqlalchemy_frames import iterate_pandas_stack_frames
+from coldq.call_stack import iterate_pandas_stack_frames
 
 # SQLAlchemy gives a compiler no connection, and has no event for its errors.
 executing_connection: ContextVar["weakref.ref[Connection] | None"] = ContextVar("executing_connection", default=None)
@@ -58,8 +58,11 @@ def handle_error(context: ExceptionContext) -> None:
 
 
 def record_transaction_start(dbapi_connection: Any) -> None:
-    """SQLAlchemy 1.4 does not know that `BEGIN` has opened a transaction, so pandas begins and ends another in it."""
-    dbapi_connection.info["is_nested"] = dbapi_connection._native.has_transaction()
+    """SQLAlchemy 1.4 does not know that `BEGIN` has opened a transaction, so pandas begins and ends another in it.
+
+    A `BEGIN` that a listener has executed during pandas' call opens pandas' own transaction, which pandas must commit.
+    """
+    dbapi_connection.info["is_nested"] = dbapi_connection._has_transaction_outside_pandas()
 
 
 def is_nested_pandas_transaction(dbapi_connection: Any) -> bool:

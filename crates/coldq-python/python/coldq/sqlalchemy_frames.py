@@ -4,26 +4,17 @@ pandas cuts times to microseconds, turns durations into integers, and declares e
 Its statements carry no trace of that, so the check reads the frame from the `SQLTable` on the call stack.
 """
 
-import inspect
 from collections.abc import Iterator, Mapping
 from functools import cache, wraps
-from types import FrameType
 from typing import Any
 
 import pyarrow as pa
 from sqlalchemy import types
 from sqlalchemy.engine import Connection
 
+from coldq.call_stack import iterate_pandas_stack_frames
 from coldq.errors import ProgrammingError
 from coldq.inputs import CONVERSION_ERRORS, convert_column, is_instance
-
-
-def iterate_pandas_stack_frames() -> Iterator[FrameType]:
-    stack_frame = inspect.currentframe()
-    while stack_frame is not None:
-        if stack_frame.f_globals.get("__name__") == "pandas.io.sql":
-            yield stack_frame
-        stack_frame = stack_frame.f_back
 
 
 def find_pandas_table(table_name: str) -> Any:
