@@ -1,19 +1,13 @@
 """MinIO as an independent implementation of S3."""
 
 import os
-import shutil
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
 
-from harness.process import CACHE_DIRECTORY, start_server
-
-
-def find_minio() -> str | None:
-    """Returns the path of the `minio` that `scripts/install-dependencies` installed, or of one on the PATH."""
-    return shutil.which("minio", path=f"{CACHE_DIRECTORY / 'minio/bin'}{os.pathsep}{os.environ['PATH']}")
+from harness.process import start_server
 
 
 def find_free_port() -> int:

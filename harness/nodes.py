@@ -1,7 +1,6 @@
 """Restarts the node processes of a local cloud, and injects disk faults into them."""
 
 import os
-import shutil
 import signal
 import subprocess
 from collections.abc import Iterator, Mapping, Sequence
@@ -14,6 +13,7 @@ import pytest
 from harness.cloud import Cloud, create_boto3_client
 from harness.launcher import get_process_state
 from harness.process import CommandError, wait_until
+from harness.tools import require_program
 
 Node = dict[str, Any]
 """An entry of `nodes.json`."""
@@ -73,9 +73,8 @@ def list_block_paths(node: Node) -> list[Path]:
 @contextmanager
 def delay_system_calls(node: Node, system_calls: str, delay_ms: int) -> Iterator[None]:
     """Delays each of the comma-separated `system_calls` of `node` until the block ends."""
-    if not shutil.which("strace"):
-        pytest.skip("strace is not installed")
-    command = ["strace", "-f", "-qq", "-o", os.devnull, "-e", f"trace={system_calls}", "-p", str(node["pid"])]
+    command = [require_program("strace"), "-f", "-qq", "-o", os.devnull, "-e", f"trace={system_calls}"]
+    command += ["-p", str(node["pid"])]
     with subprocess.Popen([*command, "-e", f"inject={system_calls}:delay_enter={delay_ms}ms"]) as tracer:
         try:
             status_path = Path(f"/proc/{node['pid']}/status")

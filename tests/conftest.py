@@ -9,7 +9,8 @@ from benchmarks.queries import load_queries
 from benchmarks.workload import Workload, draw_parameters, read_tickers
 from harness.cloud import start_cloud
 from harness.dataset import LAYOUTS, generate_ticks, load_dataset, write_tables
-from harness.minio import find_minio, start_minio
+from harness.minio import start_minio
+from harness.tools import require_program
 from harness.tpch import generate_tpch
 
 pytest.register_assert_rewrite("tests.support")
@@ -63,10 +64,7 @@ def load_tables(cloud, tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def minio_binary_path():
-    binary_path = find_minio()
-    if binary_path is None:
-        pytest.skip("MinIO is not installed: put `minio` on the PATH, or install micromamba and run scripts/test")
-    return binary_path
+    return require_program("minio")
 
 
 @pytest.fixture(scope="session")

@@ -9,11 +9,9 @@ from urllib.parse import unquote
 import pytest
 
 from harness.objects import get_root_key, list_paths
-from harness.process import CACHE_DIRECTORY, REPOSITORY_DIRECTORY, build_environment
+from harness.process import REPOSITORY_DIRECTORY, build_environment
 from harness.proxy import create_s3_error, forward_request, start_proxy
-
-CLIENTS_DIRECTORY = CACHE_DIRECTORY / "s3-clients"
-pytestmark = pytest.mark.skipif(not CLIENTS_DIRECTORY.exists(), reason="run scripts/install-dependencies")
+from harness.tools import require_packages
 
 
 @pytest.fixture
@@ -32,7 +30,7 @@ def run_backup(source, backup, handler=forward_request):
         script = re.sub(f"(?m)^{name}=.*", f"{name}={cloud.variables['COLDQ_URL'].rstrip('/')}", script)
     with start_proxy(source.loader_variables["AWS_ENDPOINT_URL_S3"], handler) as proxy:
         function = f'aws() {{ {sys.executable} -m awscli --endpoint-url {proxy.url} "$@" --only-show-errors; }}\n'
-        variables = {"PYTHONPATH": str(CLIENTS_DIRECTORY), "AWS_EC2_METADATA_DISABLED": "true"}
+        variables = {"PYTHONPATH": str(require_packages("s3-clients")), "AWS_EC2_METADATA_DISABLED": "true"}
         environment = build_environment({**source.loader_variables, **variables})
         return subprocess.run(["sh", "-c", function + script], env=environment, capture_output=True, text=True)
 

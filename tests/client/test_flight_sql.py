@@ -155,7 +155,9 @@ def test_cancellation_and_shutdown_stop_the_query(start_server, connection, endl
         execution = executor.submit(read_rows)
         wait_until(list_statuses, "the query has started")
         server.process.send_signal(signal.SIGTERM) if stops_server else cursor.adbc_cancel()
-        assert isinstance(execution.exception(), (dbapi.Error, pa.ArrowException, OSError))
+        # The driver raises the first type for the call, and pyarrow the second for the stream of rows.
+        with pytest.raises((dbapi.Error, OSError), match="(?i)cancel|unavailable" if stops_server else "(?i)cancel"):
+            execution.result()
     wait_until(lambda: list_statuses() == ["cancelled"], "the query is cancelled")
 
 

@@ -199,7 +199,7 @@ def test_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write
     assert "table `t` was changed" in error
 
 
-@pytest.mark.xfail(strict=True, reason="a committed write ends the snapshot of the temporary tables before it")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a committed write ends the temporary tables' snapshot")
 def test_second_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write):
     text = "CREATE TEMP TABLE c AS FROM t; DROP TABLE u; CREATE OR REPLACE TABLE t AS FROM c"
     assert run_beside_write(text, "INSERT INTO t VALUES (7)")[1] == [0, 1, 7]

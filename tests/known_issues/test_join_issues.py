@@ -9,7 +9,7 @@ from harness.dataset import load_dataset
 from harness.process import CommandError, build_environment
 
 
-@pytest.mark.xfail(strict=True, reason="a guarded call that can fail runs for each pair of rows")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guarded call that can fail runs for each pair of rows")
 def test_guarded_cast_is_evaluated_below_a_join_without_keys(cloud):
     sql = """EXPLAIN SELECT count(*) FROM (SELECT i AS id, i::VARCHAR AS s FROM range(1000) r(i)) a
         JOIN range(500) b(id) ON a.id + 1 = b.id OR a.s::INT = b.id"""
@@ -18,7 +18,7 @@ def test_guarded_cast_is_evaluated_below_a_join_without_keys(cloud):
     assert "::INTEGER" not in join_line
 
 
-@pytest.mark.xfail(strict=True, reason="outside UTC, the union's plain time cannot be compared with a zoned one")
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="outside UTC, a plain time is no zoned one's join key")
 def test_union_of_a_computed_null_time_and_a_zoned_time_joins_a_zoned_time(cloud, tmp_path):
     duckdb.execute(f"COPY (SELECT TIMETZ '10:00:00+00' AS clock, TIME '10:00:00' AS plain) TO '{tmp_path}/0.parquet'")
     sql = """SET TimeZone = 'America/New_York'; SELECT count(*) AS n

@@ -10,7 +10,11 @@ from harness.proxy import forward_request
 ENDLESS_SQL = "SELECT max(md5(a.range::VARCHAR || b.range::VARCHAR)) FROM range(20000) a, range(20000) b"
 
 
-@pytest.mark.xfail(strict=True, reason="only a stored outcome excludes a later success, and its PUT ends too late")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only a stored outcome excludes a later success, and its PUT ends too late",
+)
 def test_timeout_is_certain_with_a_slow_store(cloud):
     def delay_outcome(request, _):
         time.sleep(2 if "/outcomes/" in request.path else 0)

@@ -1,6 +1,5 @@
 """Open bugs after a fault of the workers' machines. Only the last statement of a test raises `AssertionError`."""
 
-import shutil
 import time
 from threading import Event
 
@@ -11,13 +10,13 @@ from harness.cloud import start_cloud
 from harness.dataset import upload_tables, write_tables
 from harness.process import get_binary_path, wait_until
 from harness.proxy import create_lambda_error, forward_request, start_proxy
+from harness.tools import create_faketime_variables
 
 
-@pytest.mark.skipif(not shutil.which("faketime"), reason="faketime is not installed")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker commits the timeout by its own clock")
 def test_worker_with_a_fast_clock_does_not_time_out_a_query(tmp_path):
     sql = "SELECT sum(levenshtein(repeat(range::VARCHAR, 40), repeat((7 * range)::VARCHAR, 40))) FROM range(50000)"
-    arguments = ["--", "/usr/bin/env", "FAKETIME_DONT_FAKE_MONOTONIC=1", shutil.which("faketime"), "-f", "+130"]
+    arguments = ["--", "/usr/bin/env", *map("=".join, create_faketime_variables("+130").items())]
     with start_cloud(tmp_path, node_count=1, arguments=[*arguments, get_binary_path(), "worker"]) as cloud:
         process = cloud.run_command("query", sql, "--workers", 1, "--timeout", "120s", check=False)
 

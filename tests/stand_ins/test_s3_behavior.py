@@ -12,12 +12,11 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness.process import CACHE_DIRECTORY
+from harness.tools import require_packages
 from tests.support.s3_objects import MIB, Bucket, create_body, create_bucket, create_client
 
 # Below and above the size at which this store moves a body from the index to blocks, and several blocks.
 SIZES = [0, 1, 65_535, 65_536, 9 * MIB + 1]
-CLIENTS_DIRECTORY = CACHE_DIRECTORY / "s3-clients"
 
 
 @pytest.fixture
@@ -303,13 +302,11 @@ def test_unsupported_write_options_are_refused_instead_of_ignored(coldq_bucket):
 
 def run_python_client(bucket, home_directory, *arguments):
     """Runs a client whose package versions conflict with those of the tests."""
-    if not CLIENTS_DIRECTORY.exists():
-        pytest.skip("the AWS CLI and DuckDB's httpfs are not installed: run scripts/install-dependencies")
     variables = {**bucket.variables, "AWS_DEFAULT_REGION": bucket.variables["AWS_REGION"], "PATH": os.environ["PATH"]}
     variables |= {
         "AWS_EC2_METADATA_DISABLED": "true",
         "HOME": str(home_directory),
-        "PYTHONPATH": str(CLIENTS_DIRECTORY),
+        "PYTHONPATH": str(require_packages("s3-clients")),
     }
     result = subprocess.run([sys.executable, *arguments], env=variables, capture_output=True, text=True, timeout=300)
     assert result.returncode == 0, result.stderr

@@ -3,7 +3,6 @@
 import os
 import shutil
 import signal
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +26,7 @@ from harness.nodes import (
     wait_for_store,
 )
 from harness.process import wait_until
+from harness.tools import create_faketime_variables
 from tests.support.s3_objects import create_body, create_bucket
 
 BODY = create_body(100_000)
@@ -234,13 +234,6 @@ def test_group_continues_without_a_leader_whose_disk_hangs(store):
     with delay_system_calls(store.index_nodes[1], "pwrite64,fdatasync,fsync,ftruncate", 600_000):
         for _ in range(10):
             wait_until(is_node_named, "all groups accept writes, and the status names the node")
-
-
-def create_faketime_variables(clock_offset):
-    if not shutil.which("faketime"):
-        pytest.skip("faketime is not installed")
-    library = subprocess.check_output(["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
-    return {"LD_PRELOAD": library, "FAKETIME": clock_offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
 def test_upload_created_while_the_leader_clock_is_behind_does_not_expire_early(store):
