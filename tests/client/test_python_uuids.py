@@ -2,6 +2,7 @@
 
 import uuid
 
+import duckdb
 import pandas
 import pyarrow as pa
 import pytest
@@ -87,3 +88,12 @@ def test_a_nested_uuid_parameter_matches_its_row(connection, column, condition, 
 def test_a_uuid_parameter_in_a_lambda_matches_a_constant_list(connection):
     sql = f"SELECT len(list_filter(['{str(ORDER_ID).upper()}'], lambda x: x = ?))"
     assert connection.sql(sql, [ORDER_ID]).to_rows() == [(1,)]
+
+
+def test_result_in_tables_keeps_its_uuids_and_zoned_times(connection, tables, tmp_path):
+    duckdb.execute(f"COPY (SELECT UUID '{ORDER_ID}' AS id, TIMETZ '09:30:00+00' AS clock) TO '{tmp_path}/0.parquet'")
+    orders = {"orders": connection.sql(f"FROM '{tables.upload_directory(tmp_path, tmp_path.name)}0.parquet'")}
+    sql = f"SELECT count(*) FROM orders WHERE id = '{str(ORDER_ID).upper()}'"
+    assert connection.sql(sql, tables=orders).to_rows() == [(1,)]
+    with pytest.raises(Exception, match="is stored as TIME WITH TIME ZONE"):
+        connection.sql("SELECT clock::VARCHAR FROM orders", tables=orders)

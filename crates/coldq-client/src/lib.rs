@@ -29,7 +29,6 @@ pub use change::Change;
 pub use coldq_protocol::{FailureKind, QueryId};
 pub use coldq_runtime::{HistoryFilter, QueryProgress, ResultStream};
 pub use coldq_sql::{format_materialized_view, is_complete_sql, quote_name, split_statements, trim_leading_comments};
-pub use coldq_write::LocalFileWriter;
 pub use connection::Connection;
 pub use error::{ClientError, Result};
 pub use explain::describe_progress;

@@ -12,6 +12,12 @@ pub enum ExchangeError {
     #[error("format version {actual_version} is not supported, expected version {expected_version}")]
     UnknownVersion { actual_version: String, expected_version: u8 },
 
+    #[error(
+        "column `{column_name}` holds UUIDs, but '{text}' is not a UUID; for a column of text, cast the UUIDs to \
+         VARCHAR, or declare it with `coldq table add --type`"
+    )]
+    InvalidUuid { column_name: String, text: String },
+
     #[error(transparent)]
     Arrow(#[from] ArrowError),
 
@@ -25,4 +31,4 @@ impl ExchangeError {
     }
 }
 
-pub(crate) type Result<T> = std::result::Result<T, ExchangeError>;
+pub(crate) type Result<T, E = ExchangeError> = std::result::Result<T, E>;

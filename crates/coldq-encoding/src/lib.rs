@@ -5,11 +5,13 @@
 mod column;
 mod entropy;
 mod error;
+mod file_schema;
 mod frame;
 mod identifiers;
 mod integer_format;
 mod integers;
 mod leaves;
+mod parquet_footer;
 mod result_file;
 mod result_types;
 mod slice_buffer;
@@ -18,8 +20,10 @@ mod substituted_types;
 mod wire;
 
 pub use error::ExchangeError;
+pub use file_schema::FileSchema;
 pub use frame::{SliceDecoder, decode_slice};
 pub use leaves::{list_leaf_types, replace_leaf_arrays, replace_leaf_types, replace_parquet_leaves};
+pub use parquet_footer::finish_parquet_file;
 pub use result_file::{ResultFile, ResultFileJoiner, ResultFileReader, ResultFileWriter, ResultParquetWriter};
 pub use result_types::{convert_array, convert_batch, get_portable_schema, get_storage_schema, get_table_schema};
 pub use slice_buffer::{EncodedSlice, SliceBuffer};

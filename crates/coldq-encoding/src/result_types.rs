@@ -15,7 +15,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 
 use crate::leaves::{find_plain_layout, replace_leaf_fields, replace_leaf_types};
-use crate::{SubstitutedType, attach_substituted_types, format_uuids, is_substitute};
+use crate::{SubstitutedType, attach_substituted_types, format_uuids, get_substituted_types, is_substitute};
 
 const UUID_EXTENSION_NAME: &str = "arrow.uuid";
 const INTERVAL_TYPE: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -90,7 +90,9 @@ pub fn get_table_schema(schema: &Schema) -> SchemaRef {
             substituted_types.extend(is_substitute(&leaf_type).then_some(is_uuid.then_some(SubstitutedType::Uuid)));
             leaf_type
         });
-        attach_substituted_types(Field::new(name, data_type, true), &substituted_types)
+        // The columns of a saved result have their own.
+        let own_types = Some(get_substituted_types(field)).filter(|types| types.len() == substituted_types.len());
+        attach_substituted_types(Field::new(name, data_type, true), &own_types.unwrap_or(substituted_types))
     };
     let fields = get_unique_column_names(schema).into_iter().zip(schema.fields()).map(convert_field);
     Arc::new(Schema::new(fields.collect::<Fields>()))
@@ -129,7 +131,9 @@ pub fn convert_array(array: &ArrayRef, target_type: &DataType) -> Result<ArrayRe
             cast_with_options(&convert_array(array, value_type)?, target_type, &strict)
         }
         (&INTERVAL_TYPE, DataType::Struct(_)) => split_intervals(array.as_primitive::<IntervalMonthDayNanoType>()),
-        (DataType::FixedSizeBinary(16), DataType::Utf8View) => Ok(format_uuids(array)),
+        (DataType::FixedSizeBinary(16), _) if target_type.is_string() => {
+            convert_array(&format_uuids(array), target_type)
+        }
         (DataType::Struct(_), &INTERVAL_TYPE) => Ok(join_intervals(array.as_struct())),
         (source_type, _)
             if std::mem::discriminant(source_type) == std::mem::discriminant(target_type)

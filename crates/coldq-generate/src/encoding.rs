@@ -1,5 +1,6 @@
 //! Encodes one planned file as Parquet.
 
+use coldq_encoding::finish_parquet_file;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
@@ -61,5 +62,8 @@ fn encode_symbols(market: &Market) -> anyhow::Result<EncodedFile> {
     let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
     let mut writer = ArrowWriter::try_new_with_options(Vec::new(), batch.schema(), options)?;
     writer.write(&batch)?;
-    Ok(EncodedFile { bytes: writer.into_inner()?, row_count: batch.num_rows() as u64 })
+    Ok(EncodedFile {
+        bytes: finish_parquet_file(writer.into_serialized_writer()?.0)?,
+        row_count: batch.num_rows() as u64,
+    })
 }

@@ -1,6 +1,8 @@
 //! Reads a saved result.
 
-use arrow::datatypes::SchemaRef;
+use std::collections::HashMap;
+
+use arrow::datatypes::{FieldRef, SchemaRef};
 use coldq_client::{QueryResult, ResultStream};
 use coldq_encoding::{convert_batch, get_portable_schema};
 use futures::TryStreamExt;
@@ -41,6 +43,14 @@ impl SavedResult {
 
     fn render_timeline(&self) -> PyResult<String> {
         self.result.report.render_timeline().map_err(convert_error)
+    }
+
+    /// Returns the metadata that marks each column's UUIDs and zoned times, which the schema of a reader omits.
+    fn list_column_metadata(&self) -> PyResult<Vec<HashMap<String, String>>> {
+        let schema = self.result.get_schema().map_err(convert_error)?;
+        let copy_entries =
+            |field: &FieldRef| field.metadata().iter().map(|(key, value)| (key.clone(), value.clone())).collect();
+        Ok(schema.fields().iter().map(copy_entries).collect())
     }
 
     fn open_reader(&self) -> PyResult<BatchReader> {

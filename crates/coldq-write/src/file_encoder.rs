@@ -7,9 +7,10 @@ use arrow::compute::partition;
 use arrow::datatypes::{DataType, Schema};
 use bytes::Bytes;
 use coldq_catalog::NULL_DIRECTORY_VALUE;
+use coldq_encoding::{ExchangeError, FileSchema};
 use coldq_functions::kernels::evaluate_kernel;
-use datafusion::common::exec_err;
-use datafusion::error::Result;
+use datafusion::common::{exec_datafusion_err, exec_err};
+use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
@@ -20,8 +21,7 @@ use parquet::schema::types::ColumnPath;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::FileSink;
-use crate::file_schema::FileSchema;
-use crate::parquet_writer::ParquetWriter;
+use crate::parquet_writer::{ParquetWriter, has_only_short_strings};
 
 /// Leaves room for the footer and the page index in a file of 64 MiB.
 const MAX_FILE_DATA_BYTES: usize = 63 << 20;
@@ -98,10 +98,15 @@ fn count_slice_bytes(array: &dyn Array) -> Result<usize> {
     }
 }
 
+fn convert_error(error: ExchangeError) -> DataFusionError {
+    exec_datafusion_err!("{error}")
+}
+
 impl FileEncoder {
     pub fn new(sink: &FileSink, schema: &Schema) -> Result<Self> {
         let (partition_indices, stored_indices) = sink.resolve_columns(schema)?;
-        let schema = FileSchema::new(&schema.project(&stored_indices)?, &sink.text_leaf_indices)?;
+        let schema =
+            FileSchema::new(&schema.project(&stored_indices)?, &sink.text_leaf_indices).map_err(convert_error)?;
         let properties = create_properties(&schema, sink);
         Ok(Self { partition_indices, stored_indices, schema, properties, open_file: None, file_count: 0 })
     }
@@ -111,6 +116,19 @@ impl FileEncoder {
             .with_properties(self.properties.clone())
             .with_parquet_schema(self.schema.parquet_schema.clone());
         Ok(ParquetWriter::new(Arc::clone(&self.schema.arrow_schema), options)?)
+    }
+
+    /// Is [`FileSchema::convert_rows`], except that columns of short strings remain views.
+    fn convert_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let convert_column = |(column_index, column): (usize, &ArrayRef)| {
+            let is_text = *self.schema.arrow_schema.field(column_index).data_type() == DataType::Utf8;
+            if is_text && has_only_short_strings(column) {
+                Ok(Arc::clone(column))
+            } else {
+                self.schema.convert_column(column, column_index).map_err(convert_error)
+            }
+        };
+        rows.columns().iter().enumerate().map(convert_column).collect()
     }
 
     /// Returns `name=value/` for each partition column of the first row.
@@ -137,7 +155,7 @@ impl FileEncoder {
             if self.open_file.as_ref().is_some_and(|(_, open_path)| *open_path != partition_path) {
                 files.extend(self.finish_file()?);
             }
-            let rows = self.schema.convert_columns(&rows.project(&self.stored_indices)?)?;
+            let rows = self.convert_columns(&rows.project(&self.stored_indices)?)?;
             self.write_rows(&rows, &partition_path, &mut files)?;
         }
         Ok(files)

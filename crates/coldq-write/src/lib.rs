@@ -5,13 +5,10 @@
 //! `COPY` then [publishes](plan_publication) those files under names that other programs read.
 
 mod file_encoder;
-mod file_schema;
-mod local_file;
 mod operator;
 mod parquet_writer;
 mod publication;
 
-pub use local_file::LocalFileWriter;
 pub use operator::{FileSink, WriteFiles, WrittenFile};
 pub use publication::{
     MAX_JOINED_FILE_BYTES, Publication, decode_uploaded_parts, find_published_etag, plan_publication,

@@ -16,7 +16,7 @@ use crate::input_mode::restore_input_mode;
 
 /// The status of a process that SIGINT ended.
 pub const INTERRUPTED_EXIT_CODE: u8 = 130;
-const LAYOUT_CHARACTERS: &[char] = &['\n', '\t'];
+pub const LAYOUT_CHARACTERS: &[char] = &['\n', '\t'];
 
 #[derive(Debug, thiserror::Error)]
 #[error("interrupted{0}")]

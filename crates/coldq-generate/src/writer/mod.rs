@@ -10,6 +10,7 @@ mod tests;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
+use coldq_encoding::finish_parquet_file;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::errors::Result;
 use parquet::file::metadata::SortingColumn;
@@ -121,7 +122,7 @@ impl<'a, Row> RowWriter<'a, Row> {
             self.write_row_group()?;
         }
         let row_count = self.file_writer.flushed_row_groups().iter().map(|group| group.num_rows() as u64).sum();
-        Ok((self.file_writer.into_inner()?, row_count))
+        Ok((finish_parquet_file(self.file_writer)?, row_count))
     }
 
     fn write_page(&mut self, rows: &[Row]) -> Result<()> {

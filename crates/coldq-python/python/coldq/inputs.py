@@ -266,6 +266,8 @@ def convert_table(name: str, table: Any) -> pa.Table:
 
 
 def convert_frame(table: Any) -> pa.Table:
+    if is_instance(table, "Result", ["coldq"]):
+        return table._to_local_table()
     if is_instance(table, "LazyFrame", ["polars"]):
         table = table.collect()
     if is_instance(table, "Series"):

@@ -103,6 +103,14 @@ class Result:
         schema, batches = self._open_batches()
         return pa.Table.from_batches(batches, schema)
 
+    def _to_local_table(self) -> pa.Table:
+        """Like `to_arrow`, but a query of the table sees the result's UUIDs and zoned times."""
+        table = self.to_arrow()
+        if self._change or self._explanation is not None:
+            return table
+        fields = map(pa.Field.with_metadata, table.schema, self._get_saved_result().list_column_metadata())
+        return pa.Table.from_arrays(table.columns, schema=pa.schema(fields))
+
     def to_pandas(self, *, decimals_as_floats: bool = False) -> "pandas.DataFrame":
         """Decimals, times, lists and integers with NULLs become Arrow-backed columns, which are exact.
 

@@ -3,7 +3,8 @@
 //! Integers, times, narrow decimals and short strings have their own encoder, since the library's took a quarter of a
 //! sort's CPU time: see `journal/sort-cpu-time.md`. The library writes all other columns, and the footer.
 //!
-//! Invariant: the values, the statistics and the page bounds are those that the library's writer would give.
+//! Invariant: the values, the statistics and the page bounds are those that the library's writer would give, with the footer
+//! of [`finish_parquet_file`].
 
 mod chunk_encoder;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
+use coldq_encoding::finish_parquet_file;
 use coldq_pages::PageEncoder;
 use itertools::{Itertools, izip};
 use parquet::arrow::ArrowWriter;
@@ -150,6 +152,6 @@ impl ParquetWriter {
 
     pub fn finish_file(mut self) -> Result<Bytes> {
         self.finish_row_group()?;
-        Ok(self.file.into_inner()?.into())
+        Ok(finish_parquet_file(self.file)?.into())
     }
 }

@@ -16,7 +16,7 @@ use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::FileWriter;
 use atomic_write_file::AtomicWriteFile;
 use clap::{Args, ValueEnum};
-use coldq_client::{LocalFileWriter, QueryResult};
+use coldq_client::QueryResult;
 use coldq_encoding::{
     ResultFileJoiner, ResultParquetWriter, convert_batch, get_portable_schema, get_substituted_types,
 };
@@ -24,7 +24,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
 use self::descriptors::open_inherited_file;
-use crate::terminal::StdoutClosed;
+use crate::terminal::{LAYOUT_CHARACTERS, StdoutClosed, escape_control_characters};
 
 /// A result in smaller files is encoded again, because tiny row groups would be slow to read.
 const MIN_COPIED_FILE_ROW_COUNT: u64 = 10_000;
@@ -116,6 +116,8 @@ impl OutputArgs {
             let lines: ArrayRef = Arc::new(StringArray::from_iter_values(text.lines()));
             return self.write_batch(RecordBatch::try_from_iter([("plan", lines)])?).await;
         }
+        // A plan has the literals and names of other users' views.
+        let text = escape_control_characters(text, LAYOUT_CHARACTERS);
         write_output(self.output.as_deref(), async |sink| Ok(sink.write_all(text.as_bytes())?)).await
     }
 
@@ -134,13 +136,6 @@ impl OutputArgs {
             OutputFormat::Tsv => text::write_delimited(&schema, batches, b'\t', sink).await,
             OutputFormat::Json => text::write_json_array(batches, sink).await,
             OutputFormat::Jsonl => text::write_json_lines(batches, sink).await,
-            OutputFormat::Parquet if has_substituted_type(&schema) => {
-                let mut writer = LocalFileWriter::new(sink, &schema)?;
-                while let Some(batch) = batches.try_next().await? {
-                    writer.write_batch(&batch)?;
-                }
-                Ok(writer.finish().map(drop)?)
-            }
             OutputFormat::Parquet => {
                 let mut writer = ResultParquetWriter::new(sink, &schema)?;
                 while let Some(batch) = batches.try_next().await? {
@@ -161,7 +156,7 @@ impl OutputArgs {
     }
 }
 
-/// Returns true if `schema` has a UUID or a zoned time.
+/// Returns true if `schema` has a UUID or a zoned time, which the files of one result may store in different types.
 fn has_substituted_type(schema: &SchemaRef) -> bool {
     schema.fields().iter().any(|field| !get_substituted_types(field).is_empty())
 }

@@ -6,23 +6,20 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use coldq_encoding::{
-    SubstitutedType, UUID_TEXT_FIELD_ID, convert_array, get_storage_schema, list_leaf_substitutions, parse_uuid,
-    replace_leaf_arrays, replace_leaf_types, replace_parquet_leaves,
-};
-use datafusion::common::exec_datafusion_err;
-use datafusion::error::Result;
-use itertools::Itertools;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::basic::LogicalType;
 use parquet::errors::ParquetError;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
-use crate::parquet_writer::has_only_short_strings;
+use crate::error::{ExchangeError, Result};
+use crate::{
+    SubstitutedType, UUID_TEXT_FIELD_ID, convert_array, get_storage_schema, list_leaf_substitutions, parse_uuid,
+    replace_leaf_arrays, replace_leaf_types, replace_parquet_leaves,
+};
 
 const UUID_BYTES: i32 = 16;
 
-pub(crate) struct FileSchema {
+pub struct FileSchema {
     /// Has UUIDs as text.
     storage_schema: SchemaRef,
     /// For each column, the substituted type of each leaf.
@@ -55,19 +52,17 @@ fn mark_uuid_text(leaf: &TypePtr) -> Result<TypePtr, ParquetError> {
 
 fn parse_uuids(texts: &ArrayRef, column_name: &str) -> Result<ArrayRef> {
     let parse_text = |text: &str| {
-        parse_uuid(text).ok_or_else(|| {
-            exec_datafusion_err!(
-                "column `{column_name}` holds UUIDs, but '{text}' is not a UUID; for a column of text, cast the UUIDs \
-                 to VARCHAR, or declare it with `coldq table add --type`"
-            )
-        })
+        parse_uuid(text)
+            .ok_or_else(|| ExchangeError::InvalidUuid { column_name: column_name.into(), text: text.into() })
     };
     let texts = cast(texts, &DataType::Utf8)?;
-    let uuids: Vec<_> = texts.as_string::<i32>().iter().map(|text| text.map(parse_text).transpose()).try_collect()?;
+    let uuids: Vec<_> =
+        texts.as_string::<i32>().iter().map(|text| text.map(parse_text).transpose()).collect::<Result<_>>()?;
     Ok(Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(uuids.into_iter(), UUID_BYTES)?))
 }
 
 impl FileSchema {
+    /// A UUID leaf with one of `text_leaf_indices` is stored as text, with [`UUID_TEXT_FIELD_ID`].
     pub fn new(row_schema: &Schema, text_leaf_indices: &[usize]) -> Result<Self> {
         let storage_schema = get_storage_schema(row_schema);
         // A stored interval has several leaves.
@@ -75,7 +70,7 @@ impl FileSchema {
             .map(|(field, stored)| {
                 list_leaf_substitutions(&Field::clone(field).with_data_type(stored.data_type().clone()))
             })
-            .collect_vec();
+            .collect::<Vec<_>>();
         let mut uuid_text_indices = HashSet::new();
         for (index, leaf) in substitutions.iter_mut().flatten().enumerate() {
             if *leaf == Some(SubstitutedType::Uuid) && text_leaf_indices.contains(&index) {
@@ -90,7 +85,7 @@ impl FileSchema {
         };
         let fields = (storage_schema.fields().iter())
             .map(|field| Field::new(field.name(), replace_leaf_types(field.data_type(), &mut choose_leaf_type), true));
-        let arrow_schema = Arc::new(Schema::new(fields.collect_vec()));
+        let arrow_schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let root = ArrowSchemaConverter::new().convert(&arrow_schema)?.root_schema_ptr();
         let mut leaves = substitutions.iter().flatten().copied().enumerate();
         let root = replace_parquet_leaves(&root, &mut |leaf| match leaves.next() {
@@ -101,11 +96,11 @@ impl FileSchema {
     }
 
     /// Returns `column`, which has the index `column_index`, with its type in `arrow_schema`.
-    fn convert_column(&self, column: &ArrayRef, column_index: usize) -> Result<ArrayRef> {
+    pub fn convert_column(&self, column: &ArrayRef, column_index: usize) -> Result<ArrayRef> {
         let field = self.storage_schema.field(column_index);
         let column = convert_array(column, field.data_type())?;
         let mut is_uuid = self.substitutions[column_index].iter().map(|leaf| *leaf == Some(SubstitutedType::Uuid));
-        match is_uuid.clone().contains(&true) {
+        match is_uuid.clone().any(|is_uuid| is_uuid) {
             true => replace_leaf_arrays(&column, &mut |leaf| match is_uuid.next() {
                 Some(true) => parse_uuids(leaf, field.name()),
                 _ => Ok(Arc::clone(leaf)),
@@ -117,19 +112,6 @@ impl FileSchema {
     /// Returns `rows` in `arrow_schema`.
     pub fn convert_rows(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let columns = rows.columns().iter().enumerate().map(|(index, column)| self.convert_column(column, index));
-        Ok(RecordBatch::try_new(Arc::clone(&self.arrow_schema), columns.try_collect()?)?)
-    }
-
-    /// Is [`Self::convert_rows`], except that columns of short strings remain views.
-    pub fn convert_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        let convert_column = |(column_index, column): (usize, &ArrayRef)| {
-            let is_text = *self.arrow_schema.field(column_index).data_type() == DataType::Utf8;
-            if is_text && has_only_short_strings(column) {
-                Ok(Arc::clone(column))
-            } else {
-                self.convert_column(column, column_index)
-            }
-        };
-        rows.columns().iter().enumerate().map(convert_column).collect()
+        Ok(RecordBatch::try_new(Arc::clone(&self.arrow_schema), columns.collect::<Result<_>>()?)?)
     }
 }
