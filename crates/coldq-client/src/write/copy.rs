@@ -1,6 +1,6 @@
 //! `COPY ... TO 's3://...'`: one query writes the files, and a second one uploads those that the first committed.
 
-use coldq_aws::{ObjectLocation, draw_system_random};
+use coldq_aws::{CloudErrorKind, ObjectLocation, draw_system_random};
 use coldq_catalog::{PinnedObject, find_enclosing_logs};
 use coldq_protocol::Usage;
 use coldq_sql::{CopyTo, quote_name};
@@ -14,6 +14,9 @@ use crate::session::StatementContext;
 use crate::stored_order::{find_pending_query, preserve_row_order};
 use crate::units::format_dollars;
 use crate::{Change, ClientError, Result, RunningQuery, format_bytes};
+
+/// Each follows a concurrent write or deletion of a key that the export completes.
+const MAX_CONFLICT_RETRY_COUNT: u32 = 3;
 
 impl Destination {
     /// Returns the location of each file with its sources. Names sort in row order.
@@ -83,7 +86,13 @@ impl StatementContext<'_> {
         let statement =
             connection.prepare_query(&sql, &preserve_row_order(&self.options), None, Some(&sink), self.watcher).await?;
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
-        let commit = self.export_files(&copy, &destination, &mut write).await;
+        let mut commit = self.export_files(&copy, &destination, &mut write).await;
+        // An export that returns the store's error has left nothing, and the staged files serve its new uploads.
+        for _ in 0..MAX_CONFLICT_RETRY_COUNT {
+            if matches!(&commit, Err(ClientError::Cloud(error)) if error.kind == CloudErrorKind::Conflict) {
+                commit = self.export_files(&copy, &destination, &mut write).await;
+            }
+        }
         write.finish_write(&format!("`{}`", copy.url), commit.map(|()| None)).await
     }
 
@@ -113,7 +122,7 @@ impl StatementContext<'_> {
         let mut export = Export::new(destination, &file_stem, write, connection, &deadline);
         let publish_files = async {
             let uploads = export.create_uploads(&locations).await?;
-            deadline.run_step(connection.record_uploads(&write.directory, &uploads)).await?;
+            deadline.run_step(connection.record_uploads(&write.directory.join(&file_stem), &uploads)).await?;
             let publications =
                 sources.into_iter().zip(uploads).map(|(sources, upload)| Publication { sources, upload });
             let graph = plan_publication(&publications.collect_vec())?;

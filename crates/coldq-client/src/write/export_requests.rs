@@ -150,10 +150,12 @@ impl ExportRequests<'_> {
                 Some(Err(error)) => error,
                 None => create_timeout_error(),
             };
-            has_unanswered_request |= error.kind == CloudErrorKind::Transient;
+            // The conflicting request may be a duplicate of this one. After it, S3 requires a new upload.
+            let is_conflict = error.kind == CloudErrorKind::Conflict;
+            has_unanswered_request |= is_conflict || error.kind == CloudErrorKind::Transient;
             match self.deadline.check_can_continue() {
                 Err(cause) => break ClientError::from(cause),
-                Ok(()) if error.is_retryable() => sleep(RETRY_DELAY).await,
+                Ok(()) if error.is_retryable() && !is_conflict => sleep(RETRY_DELAY).await,
                 Ok(()) => break error.into(),
             }
         };
