@@ -28,7 +28,7 @@ Parameters:
     Description: The key of that package. A new key updates the functions.
   ExportArns:
     Type: CommaDelimitedList
-    Description: The buckets and objects that COPY may write, in the form of ArchiveArns, besides exports/ in the main bucket.
+    Description: The buckets and objects that every analyst may write and delete for COPY, in the form of ArchiveArns, besides exports/ in the main bucket.
     Default: ""
   RequestPayer:
     Type: String
@@ -38,14 +38,20 @@ Parameters:
   FunctionConcurrency:
     Type: String
     Description: >-
-      The concurrency to reserve for each of the 16 functions, which is also its limit. 0 sets none.
-      Lambda keeps 100 executions unreserved, so the default quota of 1,000 allows at most 56.
+      The concurrency to reserve for each of the 16 shared functions, which is also its limit. 0 sets none.
+      Lambda keeps 100 executions unreserved, so the default quota of 1,000 allows at most 56 with WriterConcurrency.
+    AllowedPattern: "0|[1-9][0-9]*"
+    Default: "0"
+  WriterConcurrency:
+    Type: String
+    Description: The same for each of the 16 functions of catalog writers.
     AllowedPattern: "0|[1-9][0-9]*"
     Default: "0"
 
 Conditions:
   HasExportArns: !Not [!Equals [!Join ["", !Ref ExportArns], ""]]
   HasConcurrencyLimit: !Not [!Equals [!Ref FunctionConcurrency, "0"]]
+  HasWriterLimit: !Not [!Equals [!Ref WriterConcurrency, "0"]]
   OwnsBuckets: !Equals [!Ref CreateBuckets, "true"]
 
 Resources:
@@ -94,6 +100,10 @@ Resources:
                 AbortIncompleteMultipartUpload:
                   DaysAfterInitiation: 1
 
+  # The keys of a query start with its ID. That has 11 digits of time, then 0 if the shared functions run the query or 1
+  # if the writers' functions do, then 4 digits of the hash of the user's name, and 8 random ones.
+  # Any analyst can invoke the shared functions with any plan, so their role may change nothing that is finished.
+
   # What both workers and clients do. Without ListBucket, S3 answers a GET of a missing key with 403 instead of 404.
   QueryPolicy:
     Type: AWS::IAM::ManagedPolicy
@@ -118,40 +128,41 @@ Resources:
             Condition:
               StringEquals:
                 s3:ResourceAccount: !Ref AWS::AccountId
-          - Sid: UseScratchAndExports
+          - Sid: ReadQueryObjectsAndExports
             Effect: Allow
-            Action: [s3:GetObject, s3:PutObject, s3:DeleteObject, s3:AbortMultipartUpload]
+            Action: s3:GetObject
             Resource:
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}-scratch-??/scratch/*
+              - !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/*
+              - !Sub arn:${AWS::Partition}:s3:::${BucketName}/results/*
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}/exports/*
             Condition:
               StringEquals:
                 s3:ResourceAccount: !Ref AWS::AccountId
-          - Sid: ReadOutcomesAndResults
+          - Sid: WriteSharedScratch
             Effect: Allow
-            Action: s3:GetObject
+            Action: [s3:PutObject, s3:DeleteObject]
             Resource:
-              - !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/*
-              - !Sub arn:${AWS::Partition}:s3:::${BucketName}/results/*
+              - !Sub arn:${AWS::Partition}:s3:::${BucketName}-scratch-??/scratch/???????????0*
+              - !Sub arn:${AWS::Partition}:s3:::${BucketName}-scratch-??/scratch/ticket.*
+            Condition:
+              StringEquals:
+                s3:ResourceAccount: !Ref AWS::AccountId
+          # An outcome has the BLAKE3 of each file that it names, and those names cannot be guessed before.
           - Sid: CreateOutcomesAndResults
             Effect: Allow
             Action: s3:PutObject
             Resource:
-              - !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/*
+              - !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/???????????0*
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}/results/*
             Condition:
               "Null":
                 s3:if-none-match: "false"
-          # For the files of attempts that lost. An outcome has the checksum of each file that it names.
-          - Sid: DeleteResultFiles
-            Effect: Allow
-            Action: s3:DeleteObject
-            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/results/*
           - !If
             - HasExportArns
-            - Sid: WriteExports
+            - Sid: ReadOtherExports
               Effect: Allow
-              Action: [s3:GetObject, s3:PutObject, s3:DeleteObject, s3:AbortMultipartUpload, s3:ListBucket]
+              Action: [s3:GetObject, s3:ListBucket]
               Resource: !Ref ExportArns
             - !Ref AWS::NoValue
 
@@ -183,12 +194,10 @@ Resources:
                 Effect: Allow
                 Action: [s3:GetObject, s3:GetObjectVersion, s3:ListBucket, s3:ListBucketVersions]
                 Resource: !Ref ArchiveArns
-              - Sid: CreateTableFilesAndManifests
+              - Sid: CreateUserFilesAndManifests
                 Effect: Allow
                 Action: s3:PutObject
                 Resource:
-                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/data/*.parquet
-                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/manifests/*
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/data/*.parquet
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/manifests/*
                 Condition:
@@ -210,6 +219,114 @@ Resources:
                 Resource:
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/versions/*
                   - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/retained/*
+              # With this condition, PutObject allows the parts of a multipart upload, but not its completion.
+              - Sid: UploadExportParts
+                Effect: Allow
+                Action: s3:PutObject
+                Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/exports/*
+                Condition:
+                  Bool:
+                    s3:ObjectCreationOperation: "false"
+              - !If
+                - HasExportArns
+                - Sid: UploadOtherExportParts
+                  Effect: Allow
+                  Action: s3:PutObject
+                  Resource: !Ref ExportArns
+                  Condition:
+                    Bool:
+                      s3:ObjectCreationOperation: "false"
+                - !Ref AWS::NoValue
+              - Sid: WriteLogs
+                Effect: Allow
+                Action: [logs:CreateLogStream, logs:PutLogEvents]
+                Resource: !GetAtt WorkerLogGroup.Arn
+
+  # Has the statements of WorkerRole, and those for the queries that change the shared catalog.
+  WriterRole:
+    Type: AWS::IAM::Role
+    Properties:
+      AssumeRolePolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - Effect: Allow
+            Principal:
+              Service: lambda.amazonaws.com
+            Action: sts:AssumeRole
+      ManagedPolicyArns:
+        - !Ref QueryPolicy
+      Policies:
+        - PolicyName: Writer
+          PolicyDocument:
+            Version: "2012-10-17"
+            Statement:
+              - Sid: InvokeWriters
+                Effect: Allow
+                Action: lambda:InvokeFunction
+                Resource:
+                  - !Sub arn:${AWS::Partition}:lambda:${AWS::Region}:${AWS::AccountId}:function:${InstallationName}-writer-?
+                  - !Sub arn:${AWS::Partition}:lambda:${AWS::Region}:${AWS::AccountId}:function:${InstallationName}-writer-??
+              - Sid: WriteWriterScratch
+                Effect: Allow
+                Action: [s3:PutObject, s3:DeleteObject]
+                Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}-scratch-??/scratch/???????????1*
+                Condition:
+                  StringEquals:
+                    s3:ResourceAccount: !Ref AWS::AccountId
+              - Sid: CreateWriterOutcomesAndSharedFiles
+                Effect: Allow
+                Action: s3:PutObject
+                Resource:
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/???????????1*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/data/*.parquet
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/manifests/*
+                Condition:
+                  "Null":
+                    s3:if-none-match: "false"
+              - Sid: ReadArchive
+                Effect: Allow
+                Action: [s3:GetObject, s3:GetObjectVersion, s3:ListBucket, s3:ListBucketVersions]
+                Resource: !Ref ArchiveArns
+              - Sid: CreateUserFilesAndManifests
+                Effect: Allow
+                Action: s3:PutObject
+                Resource:
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/data/*.parquet
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/manifests/*
+                Condition:
+                  "Null":
+                    s3:if-none-match: "false"
+              - Sid: ReadTableFilesAndManifests
+                Effect: Allow
+                Action: s3:GetObject
+                Resource:
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/data/*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/manifests/*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/data/*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/manifests/*
+              - Sid: ProtectUserVersions
+                Effect: Deny
+                Action: s3:PutObject
+                Resource:
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/versions/*
+                  - !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/*/catalog/retained/*
+              - Sid: UploadExportParts
+                Effect: Allow
+                Action: s3:PutObject
+                Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/exports/*
+                Condition:
+                  Bool:
+                    s3:ObjectCreationOperation: "false"
+              - !If
+                - HasExportArns
+                - Sid: UploadOtherExportParts
+                  Effect: Allow
+                  Action: s3:PutObject
+                  Resource: !Ref ExportArns
+                  Condition:
+                    Bool:
+                      s3:ObjectCreationOperation: "false"
+                - !Ref AWS::NoValue
               - Sid: WriteLogs
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]
@@ -245,6 +362,29 @@ Resources:
             Size: 2048
           LoggingConfig:
             LogGroup: !Ref WorkerLogGroup
+      Writer${Index}:
+        Type: AWS::Lambda::Function
+        Properties:
+          FunctionName: !Sub ${InstallationName}-writer-${Index}
+          Runtime: provided.al2023
+          Architectures: [x86_64]
+          Handler: bootstrap
+          Code:
+            S3Bucket: !Ref PackageBucket
+            S3Key: !Ref PackageKey
+          Role: !GetAtt WriterRole.Arn
+          MemorySize: 1769
+          Timeout: 900
+          RecursiveLoop: Allow
+          ReservedConcurrentExecutions: !If [HasWriterLimit, !Ref WriterConcurrency, !Ref AWS::NoValue]
+          Environment:
+            Variables:
+              AWS_REQUEST_PAYER: !Ref RequestPayer
+              RES_OPTIONS: timeout:1 attempts:5
+          EphemeralStorage:
+            Size: 2048
+          LoggingConfig:
+            LogGroup: !Ref WorkerLogGroup
 
   AnalystPolicy:
     Type: AWS::IAM::ManagedPolicy
@@ -261,6 +401,21 @@ Resources:
             Effect: Allow
             Action: [s3:GetObject, s3:PutObject, s3:DeleteObject]
             Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/users/${!aws:PrincipalTag/ColdqUser}/*
+          - Sid: WriteOwnExports
+            Effect: Allow
+            Action: [s3:PutObject, s3:DeleteObject, s3:AbortMultipartUpload]
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/exports/${!aws:PrincipalTag/ColdqUser}/*
+          - !If
+            - HasExportArns
+            - Sid: WriteOtherExports
+              Effect: Allow
+              Action: [s3:PutObject, s3:DeleteObject, s3:AbortMultipartUpload]
+              Resource: !Ref ExportArns
+            - !Ref AWS::NoValue
+          - Sid: DeleteStagedExports
+            Effect: Allow
+            Action: s3:DeleteObject
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/results/coldq-staged-copy-*
           # For `coldq doctor`. This action has no resource.
           - Sid: ReadConcurrencyQuota
             Effect: Allow
@@ -273,7 +428,7 @@ Resources:
           - Sid: RecordQueries
             Effect: Allow
             Action: s3:PutObject
-            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/queries/*
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/queries/???????????0*
             Condition:
               "Null":
                 s3:if-none-match: "false"
@@ -289,6 +444,30 @@ Resources:
       PolicyDocument:
         Version: "2012-10-17"
         Statement:
+          - Sid: InvokeWriters
+            Effect: Allow
+            Action: lambda:InvokeFunction
+            Resource:
+              - !Sub arn:${AWS::Partition}:lambda:${AWS::Region}:${AWS::AccountId}:function:${InstallationName}-writer-?
+              - !Sub arn:${AWS::Partition}:lambda:${AWS::Region}:${AWS::AccountId}:function:${InstallationName}-writer-??
+          - Sid: WriteAllScratch
+            Effect: Allow
+            Action: [s3:PutObject, s3:DeleteObject]
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}-scratch-??/scratch/*
+            Condition:
+              StringEquals:
+                s3:ResourceAccount: !Ref AWS::AccountId
+          - Sid: RecordAllQueries
+            Effect: Allow
+            Action: s3:PutObject
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/queries/*
+            Condition:
+              "Null":
+                s3:if-none-match: "false"
+          - Sid: WriteAllExports
+            Effect: Allow
+            Action: [s3:PutObject, s3:DeleteObject, s3:AbortMultipartUpload]
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/exports/*
           - Sid: WriteCatalog
             Effect: Allow
             Action: s3:PutObject
@@ -301,22 +480,28 @@ Resources:
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/manifests/*
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/retained/*
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}/catalog/versions/0-*
-          - Sid: ExpireResults
+              - !Sub arn:${AWS::Partition}:s3:::${BucketName}/results/*
+          - Sid: WriteAllOutcomes
             Effect: Allow
             Action: s3:PutObject
             Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/*
 
   # A deletion replaces the outcome, which holds the rows of a small result. IAM cannot tell that from any other overwrite.
+  # This matches nothing unless the user or the role's session has the tag ColdqUserHash, with 4 digits.
   ResultDeleterPolicy:
     Type: AWS::IAM::ManagedPolicy
     Properties:
       PolicyDocument:
         Version: "2012-10-17"
         Statement:
-          - Sid: DeleteResults
+          - Sid: ReplaceOwnOutcomes
             Effect: Allow
             Action: s3:PutObject
-            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/*
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/outcomes/???????????0${!aws:PrincipalTag/ColdqUserHash}????????
+          - Sid: DeleteOwnResultFiles
+            Effect: Allow
+            Action: s3:DeleteObject
+            Resource: !Sub arn:${AWS::Partition}:s3:::${BucketName}/results/???????????0${!aws:PrincipalTag/ColdqUserHash}????????/*
 
 Outputs:
   ColdqUrl:
@@ -335,5 +520,5 @@ Outputs:
     Description: Attach it in addition to whoever changes tables or shared definitions, or runs `coldq gc`.
     Value: !Ref CatalogWriterPolicy
   ResultDeleterPolicyArn:
-    Description: Attach it in addition to an analyst who runs `coldq result --delete`. It allows overwriting any outcome.
+    Description: Attach it in addition to an analyst who deletes their own results, with the principal tag ColdqUserHash.
     Value: !Ref ResultDeleterPolicy

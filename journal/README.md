@@ -120,6 +120,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Files with two readings](ambiguous-files.md)
 - [Publishing an export through multipart uploads](export-uploads.md)
+- [Access rules by the digits of a query's ID](access-by-query-id.md)
 
 ## Clients
 

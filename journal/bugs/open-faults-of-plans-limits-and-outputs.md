@@ -4,15 +4,8 @@ No fix has been attempted for these bugs. They were found by the models that tes
 interfaces (AWS) and the clients (CLI, CON), and the causes are theirs. Each has a strict expected failure in
 `tests/known_issues/`. The default run omits those marked *slow*.
 
-AWS4 and CON8 give wrong answers, and have a fix left to try: a cryptographic digest, and type metadata in result files.
-
 | ID | Symptom | Cause | Test file |
 |---|---|---|---|
-| AWS4 | An analyst replaces a saved result without detection | Four chosen bytes set its CRC-32 | `test_output_issues.py` |
-| CON8 | A result's files have UUIDs as text, and zoned times as plain times | The storage schema drops the substituted types | the same |
-| AWS5 | `COPY` times out after a 409 | It completes the same upload again | the same |
-| AWS6, FIL4 | Older readers cannot open a float column | The writer declares `IEEE_754_TOTAL_ORDER` | the same |
-| AWS7 | `EXPLAIN` prints control characters | Plans bypass the terminal's escaping | the same |
 | FIL5 | A partition filter excludes no CSV file | The provider ignores filters | `test_csv_pattern_issues.py` |
 | FIL6 | A `LIMIT` on CSV files is priced as a whole scan | It ignores the limit too | the same |
 | FIL7 | An archived CSV file fails after the launch | Only Parquet scans are checked | the same |

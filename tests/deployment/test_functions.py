@@ -60,7 +60,7 @@ def test_client_and_workers_invoke_only_the_functions_of_their_installation(tmp_
             client, installation_names = create_lambda_client(cloud.loader_variables), {}
 
             def invoke_default_function(request):
-                name, _, index = request.path.split("/")[2].rpartition("-worker-")
+                name, _, index = request.path.split("/")[2].rsplit("-", 2)
                 is_client = cloud.variables["AWS_ACCESS_KEY_ID"] in request.headers["authorization"]
                 installation_names.setdefault("client" if is_client else "worker", set()).add(name)
                 response = client.invoke(FunctionName=f"coldq-worker-{index}", Payload=request.body)

@@ -8,8 +8,8 @@ use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, S3Client};
 use coldq_catalog::{AddedTables, Catalog, Deadline, ReadSet, TableSelection, add_tables};
 use coldq_planner::CostModel;
 use coldq_protocol::{
-    Deployment, FailureKind, Outcome, QueryFailure, QueryId, RerunDecision, SCRATCH_BUCKET_COUNT, StageGraph,
-    WriteOutcome,
+    Deployment, FailureKind, FunctionSet, Outcome, QueryFailure, QueryId, RerunDecision, SCRATCH_BUCKET_COUNT,
+    StageGraph, WriteOutcome,
 };
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
@@ -37,6 +37,8 @@ pub struct Connection {
     pub(crate) written_catalog_name: Option<String>,
     /// A label for the history, not an identity.
     pub(crate) user: String,
+    /// The functions of the current statement's queries.
+    pub(crate) function_set: FunctionSet,
     /// Stored in the dataset versions that this connection commits.
     pub(crate) statement: Arc<str>,
     /// The transaction that the statements of this connection read and change.
@@ -46,6 +48,14 @@ pub struct Connection {
 fn parse_scratch_bucket_count(text: &str) -> std::result::Result<u32, String> {
     let count = text.parse().ok().filter(|count| (1..=SCRATCH_BUCKET_COUNT).contains(count));
     count.ok_or_else(|| format!("`{text}` is not a number from 1 to {SCRATCH_BUCKET_COUNT}"))
+}
+
+fn parse_function_set(text: &str) -> std::result::Result<FunctionSet, String> {
+    match text {
+        "shared" => Ok(FunctionSet::Shared),
+        "writer" => Ok(FunctionSet::Writer),
+        _ => Err(format!("`{text}` is neither `shared` nor `writer`")),
+    }
 }
 
 /// Accepts what the template's `InstallationName` does.
@@ -71,6 +81,7 @@ impl Connection {
         let policy = parse_variable(get_variable, "COLDQ_POLICY", |text| serde_json::from_str::<Policy>(text))?;
         let cost_model = parse_variable(get_variable, "COLDQ_COST_MODEL", |text| serde_json::from_str(text))?;
         let installation_name = parse_variable(get_variable, "COLDQ_INSTALLATION", parse_installation_name)?;
+        let function_set = parse_variable(get_variable, "COLDQ_FUNCTIONS", parse_function_set)?;
         let defaults = Deployment::new(root);
         let deployment = Deployment {
             scratch_bucket_count: bucket_count.unwrap_or(defaults.scratch_bucket_count),
@@ -92,6 +103,7 @@ impl Connection {
             queries,
             cost_model: cost_model.unwrap_or_default(),
             user,
+            function_set: function_set.unwrap_or_default(),
             statement: Arc::default(),
             transaction: None,
         })
@@ -106,7 +118,18 @@ impl Connection {
     }
 
     pub(crate) fn create_request(&self, sql: &str, timeout: Duration) -> QueryRequest {
-        QueryRequest { user: self.user.clone(), joins_queue: true, ..QueryRequest::new(sql, timeout) }
+        QueryRequest {
+            user: self.user.clone(),
+            function_set: self.function_set,
+            joins_queue: true,
+            ..QueryRequest::new(sql, timeout)
+        }
+    }
+
+    /// Call it before the queries whose output changes the catalog. No analyst may alter those of the shared catalog.
+    pub(crate) fn with_catalog_functions(self) -> Self {
+        let is_shared_catalog = self.format_recorded_url(self.get_catalog_url()).is_none();
+        if is_shared_catalog { Self { function_set: FunctionSet::Writer, ..self } } else { self }
     }
 
     /// Returns a connection whose dataset versions name `statement`.
@@ -150,8 +173,8 @@ impl Connection {
         };
         let run_graph = async |graph: StageGraph| -> Result<Vec<RecordBatch>> {
             let deadline = deadline.clone().unwrap_or_else(|| Deadline::from_timeout(timeout));
-            let handle =
-                self.queries.submit_query(self.create_statement_request(&description, &deadline), &graph).await?;
+            let request = self.clone().with_catalog_functions().create_statement_request(&description, &deadline);
+            let handle = self.queries.submit_query(request, &graph).await?;
             let result = RunningQuery::new(self.clone(), handle).wait_for_result(&QueryWatcher::default()).await?;
             Ok(result.read_batches()?.1.try_collect().await?)
         };

@@ -256,7 +256,8 @@ impl Connection {
 
     /// Adds the objects to `uploads` before it writes them. `files` is not empty.
     async fn upload_files(&self, files: Vec<Bytes>, uploads: &mut Uploads) -> Result<Vec<(ObjectLocation, String)>> {
-        let upload_id = QueryId::new(convert_to_unix_ms(SystemTime::now()), draw_system_random());
+        let upload_id = QueryId::new(convert_to_unix_ms(SystemTime::now()), draw_system_random())
+            .with_function_set(self.function_set);
         let prefix = self.deployment.locate_scratch_prefix(upload_id.get_random_bits());
         let locations =
             (0..files.len()).map(|index| prefix.join(&format!("{upload_id}.{index}.parquet"))).collect_vec();

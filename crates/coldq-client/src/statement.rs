@@ -164,7 +164,10 @@ impl Connection {
         sink: Option<&FileSink>,
         watcher: &QueryWatcher,
     ) -> Result<PreparedStatement> {
-        let (deadline, connection) = (options.create_deadline(watcher), self.with_new_meter());
+        let (deadline, mut connection) = (options.create_deadline(watcher), self.with_new_meter());
+        if sink.is_some_and(|sink| !self.is_staging_directory(&sink.directory)) || options.sql.delete_target.is_some() {
+            connection = connection.with_catalog_functions();
+        }
         let (sql, mut uploads) = (sql.trim_start_matches('\u{feff}'), Uploads::new(deadline.clone()));
         let planning = async {
             let snapshot = Arc::new(Box::pin(connection.open_snapshot(sql, options, version, &mut uploads)).await?);

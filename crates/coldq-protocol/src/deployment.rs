@@ -4,13 +4,13 @@
 //! |---|---|
 //! | `COLDQ_URL/queries/ID` | The query's record |
 //! | `COLDQ_URL/outcomes/ID` | The result manifest, the failure or the cancellation |
-//! | `COLDQ_URL/results/ID/ATTEMPT-N.parquet` | Result files |
+//! | `COLDQ_URL/results/ID/RANDOM-N.parquet` | Result files |
 //! | `BUCKET-scratch-NN/KEY/scratch/ID.NAME` | Everything that is deleted after the outcome exists |
 
 use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Serialize};
 
-use crate::QueryId;
+use crate::{FunctionSet, QueryId};
 
 pub const SCRATCH_BUCKET_COUNT: u32 = 64;
 pub const FUNCTION_COUNT: u32 = 16;
@@ -30,8 +30,12 @@ impl Deployment {
         Self { root, scratch_bucket_count: SCRATCH_BUCKET_COUNT, installation_name: "coldq".to_owned() }
     }
 
-    pub fn format_function_name(&self, function_index: u32) -> String {
-        format!("{}-worker-{}", self.installation_name, function_index % FUNCTION_COUNT)
+    pub fn format_function_name(&self, function_set: FunctionSet, function_index: u32) -> String {
+        let set_name = match function_set {
+            FunctionSet::Shared => "worker",
+            FunctionSet::Writer => "writer",
+        };
+        format!("{}-{set_name}-{}", self.installation_name, function_index % FUNCTION_COUNT)
     }
 
     pub fn format_scratch_bucket_prefix(&self) -> String {

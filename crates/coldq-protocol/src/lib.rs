@@ -16,7 +16,7 @@ mod task;
 pub use deployment::{Deployment, FUNCTION_COUNT, SCRATCH_BUCKET_COUNT};
 pub use piece::{Axis, Cut, Piece, TaskPiece};
 pub use program_version::{ProgramVersion, VERSION_REQUEST};
-pub use query_id::QueryId;
+pub use query_id::{FunctionSet, QueryId};
 pub use records::{
     FORMAT_VERSION, FailureKind, FormatError, INVOCATION_FORMAT_VERSION, Outcome, QueryContext, QueryFailure,
     QueryRecord, RerunDecision, ResultManifest, ResultPart, WriteOutcome, decode_invocation, decode_record,

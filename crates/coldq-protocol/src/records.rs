@@ -123,9 +123,12 @@ pub struct ResultPart {
     pub file_name: String,
     pub row_count: u64,
     pub byte_count: u64,
-    /// CRC-32 of the file.
+    /// CRC-32 of the file, which earlier releases require. Four chosen bytes set it to any value.
     pub checksum: u32,
-    /// The object's ETag when it was written. An object with any other ETag must be checked against `checksum`.
+    /// BLAKE3 of the file in hexadecimal digits. `None` in the outcomes of earlier releases.
+    #[serde(default)]
+    pub digest: Option<String>,
+    /// The object's ETag when it was written. An object with any other ETag must be checked against `digest`.
     #[serde(default)]
     pub etag: Option<String>,
     /// The bytes of a small file, which then need not exist as an object. Empty for a large file.

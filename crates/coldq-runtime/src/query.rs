@@ -268,7 +268,8 @@ impl Query {
         // predecessor has left warm.
         let first_index = if let Role::Task(call) = role { call.task.task_index } else { worker_index };
         let function_index = first_index + generation + piece_index + refusal_count;
-        let function_name = self.plan.deployment.format_function_name(function_index);
+        let function_name =
+            self.plan.deployment.format_function_name(self.plan.query_id.get_function_set(), function_index);
         self.platform.invoker.invoke_function(&function_name, invocation_type, payload).await
     }
 }

@@ -1,16 +1,50 @@
-//! Deletes the result files of attempts that lost their commit.
+//! The names and checksums of result files, and the deletion of those that no outcome names.
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use coldq_aws::{CloudError, ObjectSummary};
-use coldq_protocol::{Deployment, Outcome, QueryId};
+use coldq_encoding::ResultFile;
+use coldq_protocol::{Deployment, Outcome, QueryId, ResultPart};
 
 use crate::Platform;
 
 /// Holds the schema of a result without rows, for readers that need a file.
 pub const EMPTY_FILE_NAME: &str = "empty.parquet";
 
-/// Returns true for `ATTEMPT-N.parquet`. A user may keep other files beside them.
+const COPY_SEPARATOR: &str = ".copy-";
+
+pub fn describe_result_file(file_name: String, file: &ResultFile, is_inline: bool) -> ResultPart {
+    ResultPart {
+        file_name,
+        row_count: file.row_count,
+        byte_count: file.bytes.len() as u64,
+        checksum: crc32fast::hash(&file.bytes),
+        digest: Some(blake3::hash(&file.bytes).to_string()),
+        etag: None,
+        inline_body: if is_inline { file.bytes.clone() } else { Bytes::new() },
+    }
+}
+
+/// Fails with both checksums unless `file_bytes` are those that `part` describes.
+pub fn verify_result_file(part: &ResultPart, file_bytes: &[u8]) -> Result<(), String> {
+    let (actual, expected) = match &part.digest {
+        Some(digest) => (blake3::hash(file_bytes).to_string(), digest.clone()),
+        None => (format!("{:08x}", crc32fast::hash(file_bytes)), format!("{:08x}", part.checksum)),
+    };
+    if actual == expected { Ok(()) } else { Err(format!("it has checksum={actual}, expected {expected}")) }
+}
+
+/// Returns another name for the file `name`, which is kept and deleted with that file.
+pub fn format_copy_name(name: &str, copy_id: u64) -> String {
+    format!("{name}{COPY_SEPARATOR}{copy_id:016x}.parquet")
+}
+
+fn get_original_name(name: &str) -> &str {
+    name.split_once(COPY_SEPARATOR).map_or(name, |(original_name, _)| original_name)
+}
+
+/// Returns true for `RANDOM-N.parquet`. A user may keep other files beside them.
 fn is_attempt_file(name: &str) -> bool {
     let numbers = name.strip_suffix(".parquet").and_then(|stem| stem.split_once('-'));
     numbers.is_some_and(|(attempt_id, index)| {
@@ -33,7 +67,7 @@ pub async fn delete_unnamed_files(
         EMPTY_FILE_NAME => outcome.result.is_err(),
         _ => is_attempt_file(name) && !file_names.contains(name),
     };
-    files.retain(|file| file.key.strip_prefix(&directory).is_some_and(is_unnamed));
+    files.retain(|file| file.key.strip_prefix(&directory).map(get_original_name).is_some_and(is_unnamed));
     let keys: Vec<String> = files.iter().map(|file| file.key.clone()).collect();
     platform.delete_objects(&deployment.root.bucket, &keys).await?;
     Ok(files)

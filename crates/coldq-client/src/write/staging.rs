@@ -27,7 +27,7 @@ impl Connection {
             .join(&format!("{DIRECTORY_NAME_PREFIX}{:032x}/", draw_system_random::<u128>()))
     }
 
-    pub(super) fn is_staging_directory(&self, directory: &ObjectLocation) -> bool {
+    pub(crate) fn is_staging_directory(&self, directory: &ObjectLocation) -> bool {
         directory.to_string().starts_with(&self.locate_staging_prefix().to_string())
     }
 

@@ -28,6 +28,8 @@ pub fn format_function_name(function_index: usize) -> String {
 fn parse_function_name(text: &str) -> Option<usize> {
     let name = text.split_once(":function:").map_or(text, |(_, name)| name);
     let name = name.strip_suffix(":$LATEST").unwrap_or(name);
+    // The stand-in has no roles, so the functions of catalog writers are the same ones.
+    let name = name.replacen("coldq-writer-", FUNCTION_NAME_PREFIX, 1);
     let function_index = name.strip_prefix(FUNCTION_NAME_PREFIX)?.parse().ok()?;
     (function_index < FUNCTION_COUNT && format_function_name(function_index) == name).then_some(function_index)
 }
@@ -39,6 +41,7 @@ mod tests {
     #[test]
     fn function_names_and_arns_are_parsed() {
         assert_eq!(parse_function_name("coldq-worker-15"), Some(15));
+        assert_eq!(parse_function_name("coldq-writer-2"), Some(2));
         assert_eq!(parse_function_name("arn:aws:lambda:us-east-1:0:function:coldq-worker-3:$LATEST"), Some(3));
         for name in ["coldq-worker-16", "coldq-worker-01", "coldq-worker-+1", "coldq-worker-1:alias", "/bin/sh", ""] {
             assert_eq!(parse_function_name(name), None, "{name}");

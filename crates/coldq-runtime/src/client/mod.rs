@@ -13,11 +13,12 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use coldq_aws::{CloudError, CloudErrorKind, convert_to_unix_ms};
 use coldq_protocol::{
-    Deployment, INVOCATION_FORMAT_VERSION, Outcome, QueryContext, QueryFailure, QueryId, QueryRecord, StageGraph,
-    Usage, decode_record, encode_record,
+    Deployment, FunctionSet, INVOCATION_FORMAT_VERSION, Outcome, QueryContext, QueryFailure, QueryId, QueryRecord,
+    StageGraph, Usage, decode_record, encode_record,
 };
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tokio_util::sync::CancellationToken;
 
 use self::handle::HandleState;
@@ -46,6 +47,7 @@ pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub struct QueryRequest {
     pub sql: String,
     pub user: String,
+    pub function_set: FunctionSet,
     pub dataset_version: Option<u64>,
     /// Before planning. The deadline is `started_at + timeout`.
     pub started_at: SystemTime,
@@ -74,6 +76,7 @@ impl QueryRequest {
         Self {
             sql: sql.into(),
             user: String::new(),
+            function_set: FunctionSet::Shared,
             dataset_version: None,
             started_at: SystemTime::now(),
             timeout,
@@ -136,7 +139,9 @@ impl QueryClient {
         let now_unix_ms = platform.get_unix_ms();
         let started_unix_ms = platform.convert_local_time(convert_to_unix_ms(request.started_at)).min(now_unix_ms);
         let record = QueryRecord {
-            query_id: QueryId::new(now_unix_ms, self.platform.draw_random_bits()),
+            query_id: QueryId::new(now_unix_ms, self.platform.draw_random_bits())
+                .with_function_set(request.function_set)
+                .with_user_hash(hash_user_name(&request.user)),
             sql: request.sql.clone(),
             user: request.user.clone(),
             dataset_version: request.dataset_version,
@@ -270,6 +275,12 @@ impl QueryClient {
         }
         Ok(stored)
     }
+}
+
+/// An operator computes the same digits with `sha256sum`, for the principal tag `ColdqUserHash`.
+fn hash_user_name(user_name: &str) -> u16 {
+    let digest = Sha256::digest(user_name);
+    u16::from_be_bytes([digest[0], digest[1]])
 }
 
 /// After an interruption the `requests` get a little longer, so that the cancelled query is in the history.

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::QueryClient;
 use crate::platform::compute_download_timeout;
-use crate::result_files::EMPTY_FILE_NAME;
+use crate::result_files::{EMPTY_FILE_NAME, format_copy_name, verify_result_file};
 use crate::{Platform, RuntimeError};
 
 pub type ResultStream = BoxStream<'static, Result<RecordBatch, RuntimeError>>;
@@ -91,24 +91,27 @@ impl QueryClient {
             let bytes = file.map_err(|error| RuntimeError::from_unreadable(&location, error))?.bytes;
             files.push((location, bytes));
         }
-        let inline_files = stream::iter(files.clone()).filter(|(_, body)| std::future::ready(!body.is_empty())).map(Ok);
-        inline_files
-            .try_for_each_concurrent(MAX_CONCURRENT_WRITE_COUNT, async |(location, body)| {
-                // A PUT of the same bytes may change the ETag, which another reader has pinned.
-                let body = [body];
-                if self
-                    .platform
-                    .create_object(&location, &body, None)
-                    .await?
-                    .is_some_and(|stored| stored.body != body[0])
-                {
-                    self.platform.delete_objects(&location.bucket, std::slice::from_ref(&location.key)).await?;
-                    return self.platform.create_unique_object(&location, body[0].clone()).await.map(drop);
-                }
-                Ok(())
-            })
-            .await?;
-        Ok(files.into_iter().map(|(location, _)| location).collect())
+        let files = files.into_iter().map(|(location, body)| self.store_inline_file(location, body));
+        stream::iter(Vec::from_iter(files)).buffered(MAX_CONCURRENT_WRITE_COUNT).try_collect().await
+    }
+
+    /// Returns the location of an object with `body`. An empty `body` is that of a file that a worker has stored.
+    async fn store_inline_file(&self, location: ObjectLocation, body: Bytes) -> Result<ObjectLocation, RuntimeError> {
+        if body.is_empty() {
+            return Ok(location);
+        }
+        // Any analyst can create a key with other bytes, and none can delete it. Only the last name cannot be guessed.
+        let locate_copy = |copy_id| ObjectLocation::new(&location.bucket, format_copy_name(&location.key, copy_id));
+        for candidate in [location.clone(), locate_copy(crc32fast::hash(&body).into())] {
+            // A PUT of the same bytes may change the ETag, which another reader has pinned.
+            let stored = self.platform.create_object(&candidate, std::slice::from_ref(&body), None).await?;
+            if stored.is_none_or(|stored| stored.body == body) {
+                return Ok(candidate);
+            }
+        }
+        let location = locate_copy(self.platform.draw_random_bits());
+        self.platform.create_unique_object(&location, body).await?;
+        Ok(location)
     }
 
     fn decode_result_schema(&self, query_id: QueryId, manifest: &ResultManifest) -> Result<SchemaRef, RuntimeError> {
@@ -148,13 +151,13 @@ async fn fetch_part(
         } else {
             download_file(&platform, &location, file_timeout).await?
         };
-        let checksum = crc32fast::hash(&bytes);
         read_count += 1;
-        if checksum == part.checksum {
-            return Ok(bytes);
-        } else if read_count == MAX_CORRUPT_READ_COUNT {
-            let cause = format!("it has checksum={checksum:08x}, expected {:08x}", part.checksum);
-            return Err(RuntimeError::from_unreadable(&location, cause));
+        match verify_result_file(&part, &bytes) {
+            Ok(()) => return Ok(bytes),
+            Err(cause) if read_count == MAX_CORRUPT_READ_COUNT => {
+                return Err(RuntimeError::from_unreadable(&location, cause));
+            }
+            Err(_) => {}
         }
     }
 }

@@ -7,11 +7,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use bytes::Bytes;
 use coldq_aws::CloudError;
 use coldq_encoding::{EncodedSlice, ResultFile, ResultFileWriter, SliceBuffer};
 use coldq_protocol::schedule::{MAX_SHARED_ROWS_PER_SLICE, ScheduledOutput};
-use coldq_protocol::{Piece, ResultPart, TaskError};
+use coldq_protocol::{Piece, TaskError};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
@@ -20,6 +19,7 @@ use super::context::Worker;
 use crate::commit_object::{Extent, SegmentId, SliceRecord, count_records};
 use crate::error::{classify_cloud_error, classify_exchange_error};
 use crate::plan::{StagePlan, TaskId};
+use crate::result_files::describe_result_file;
 
 /// Segments of this size upload in parallel. One connection carries 55 MiB/s.
 const TARGET_SEGMENT_BYTES: usize = 4 << 20;
@@ -302,14 +302,10 @@ impl AttemptOutputs {
 
     fn store_result_file(&self, state: &mut State, file: ResultFile, max_inline_bytes: usize) {
         let is_inline = file.bytes.len() <= max_inline_bytes;
-        let part = ResultPart {
-            file_name: format!("{:016x}-{:05}.parquet", self.attempt_id, state.object_count),
-            row_count: file.row_count,
-            byte_count: file.bytes.len() as u64,
-            checksum: crc32fast::hash(&file.bytes),
-            etag: None,
-            inline_body: if is_inline { file.bytes.clone() } else { Bytes::new() },
-        };
+        // Any analyst may create a key in this directory, so no name may follow from another one.
+        let file_name =
+            format!("{:016x}-{:05}.parquet", self.worker.query.platform.draw_random_bits(), state.object_count);
+        let part = describe_result_file(file_name, &file, is_inline);
         if is_inline {
             state.written.byte_count += part.byte_count;
         } else {

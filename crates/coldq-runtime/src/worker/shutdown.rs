@@ -238,7 +238,16 @@ impl Worker {
         };
         let outcome = outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?;
         let files = keys.into_iter().map(|key| ObjectSummary { key, ..ObjectSummary::default() }).collect();
-        Ok(delete_unnamed_files(platform, &plan.deployment, plan.query_id, &outcome, files).await.map(drop)?)
+        self.try_delete_result_files(&outcome, files).await
+    }
+
+    /// A role that any analyst can direct may delete no result file, so it leaves those of lost attempts to `gc`.
+    async fn try_delete_result_files(&self, outcome: &Outcome, files: Vec<ObjectSummary>) -> Result<(), RuntimeError> {
+        let (platform, plan) = (&self.query.platform, &self.query.plan);
+        match delete_unnamed_files(platform, &plan.deployment, plan.query_id, outcome, files).await {
+            Err(error) if !error.is_access_denied() => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 
     async fn delete_query_garbage(&self) -> Result<(), RuntimeError> {
@@ -260,7 +269,7 @@ impl Worker {
         let outcome = outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?;
         let delete_result_files = async {
             let files = platform.list_objects(&plan.deployment.locate_result_file(plan.query_id, "")).await?;
-            Ok(delete_unnamed_files(platform, &plan.deployment, plan.query_id, &outcome, files).await?)
+            self.try_delete_result_files(&outcome, files).await
         };
         let write_duration = match &outcome.result {
             _ if plan.worker_count == 1 => Duration::ZERO,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coldq_aws::{CloudError, CloudErrorKind, FunctionInvoker, InvocationType, InvokeOutput, LambdaClient};
 use coldq_protocol::cost::MAX_WORKER_COUNT;
-use coldq_protocol::{Deployment, FUNCTION_COUNT, ProgramVersion, VERSION_REQUEST};
+use coldq_protocol::{Deployment, FUNCTION_COUNT, FunctionSet, ProgramVersion, VERSION_REQUEST};
 use tokio::time::{sleep, timeout};
 
 use super::finding::{CheckResult, Problem, combine_checks};
@@ -18,8 +18,11 @@ const MISSING_FUNCTION_FIX: &str =
     "set COLDQ_INSTALLATION to the stack's output ColdqInstallation, and AWS_REGION to its region";
 
 pub(super) async fn check_versions(lambda: &LambdaClient, deployment: &Deployment) -> CheckResult {
-    combine_checks((0..FUNCTION_COUNT).map(|index| check_version(lambda, deployment.format_function_name(index))))
-        .await?;
+    combine_checks(
+        (0..FUNCTION_COUNT)
+            .map(|index| check_version(lambda, deployment.format_function_name(FunctionSet::Shared, index))),
+    )
+    .await?;
     Ok(format!("all {FUNCTION_COUNT} run the client's version, {}", ProgramVersion::get_current()))
 }
 
@@ -63,7 +66,9 @@ async fn request_version(lambda: &LambdaClient, function_name: &str) -> Result<I
 }
 
 pub(super) async fn check_concurrency(lambda: &LambdaClient, deployment: &Deployment) -> CheckResult {
-    let limit = (lambda.fetch_concurrency_limit(&deployment.format_function_name(0), FUNCTION_COUNT).await)
+    let limit = (lambda
+        .fetch_concurrency_limit(&deployment.format_function_name(FunctionSet::Shared, 0), FUNCTION_COUNT)
+        .await)
         .map_err(|error| Problem::from_cloud_error(error, MISSING_FUNCTION_FIX).into_warning())?;
     let detail = format!("{} workers can run at once", limit.execution_count);
     if limit.execution_count >= RECOMMENDED_CONCURRENCY {
