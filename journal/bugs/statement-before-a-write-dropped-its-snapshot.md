@@ -6,7 +6,5 @@
 - Fix: it ends only at a statement that reports a dataset version, since later ones must read that write. `CREATE TABLE IF NOT EXISTS` also ends it if it loses a race, since the snapshot lacks the table.
   `BEGIN` copies the snapshot and its reads, so `COMMIT` checks them, and `ROLLBACK` leaves the original.
 - Cost: a transaction after a temporary table also fails if an input of that table has changed.
-- Open: a write to a catalog, such as `DROP TABLE` of a shared table, still ends the snapshot, so a second write is not checked. Rejected without a trial: checking all later writes.
-  That would refuse a `DELETE` that is independent of the temporary table, after the text's earlier writes are committed. The fix left to try is to record each temporary table's inputs, and to check only the writes that read it.
-  Expected failure: `test_second_write_after_a_definition_loses_no_concurrent_insertion`.
+- Later: a write to a catalog still ended the snapshot, so a [log of reads](later-write-of-a-text-lost-an-insertion.md) now does the check.
 - Tests: `test_write_after_a_definition_loses_no_concurrent_insertion` and `test_deletion_fails_if_the_input_of_its_temporary_table_changes`.

@@ -190,6 +190,14 @@ def run_beside_write(coldq, cloud, tmp_path):
         "CREATE TEMP TABLE c AS FROM t; BEGIN; CREATE OR REPLACE TABLE t AS FROM c; COMMIT",
         "CREATE TEMP TABLE c AS FROM t; BEGIN; DELETE FROM t; INSERT INTO t FROM c; COMMIT",
         "CREATE TEMP TABLE c AS FROM t; BEGIN; DROP TABLE t; ROLLBACK; CREATE OR REPLACE TABLE t AS FROM c",
+        "BEGIN; CREATE TEMP TABLE c AS FROM t; COMMIT; CREATE OR REPLACE TABLE t AS FROM c",
+        "BEGIN; CREATE TEMP TABLE c AS FROM t; COMMIT; DELETE FROM t WHERE x NOT IN (FROM c)",
+        "BEGIN; SET VARIABLE v = (SELECT list(x) FROM t); ROLLBACK; DELETE FROM t",
+        "CREATE TEMP TABLE c AS FROM t; DROP TABLE u; CREATE OR REPLACE TABLE t AS FROM c",
+        "CREATE TEMP TABLE c AS FROM t; DROP TABLE t; CREATE TABLE t AS FROM c",
+        "CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t",
+        "CREATE TEMP TABLE c AS FROM t; INSERT INTO t FROM c LIMIT 0; DELETE FROM t; INSERT INTO t FROM c",
+        "CREATE TEMP TABLE c AS FROM t; DROP TABLE u; BEGIN; DELETE FROM t; INSERT INTO t FROM c; COMMIT",
     ],
 )
 def test_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write, cloud, text):
@@ -199,10 +207,23 @@ def test_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write
     assert "table `t` was changed" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a committed write ends the temporary tables' snapshot")
-def test_second_write_after_a_definition_loses_no_concurrent_insertion(run_beside_write):
-    text = "CREATE TEMP TABLE c AS FROM t; DROP TABLE u; CREATE OR REPLACE TABLE t AS FROM c"
-    assert run_beside_write(text, "INSERT INTO t VALUES (7)")[1] == [0, 1, 7]
+def test_own_insertion_does_not_hide_a_concurrent_one(run_beside_write):
+    text = "CREATE TEMP TABLE c AS FROM t; INSERT INTO t VALUES (3); CREATE OR REPLACE TABLE t AS FROM c"
+    error, values = run_beside_write(text, "INSERT INTO t VALUES (7)")
+    assert values == [0, 1, 3, 7]
+    assert "table `t` was changed" in error
+
+
+@pytest.mark.parametrize(
+    "writes",
+    [
+        "INSERT INTO t VALUES (3); DELETE FROM t WHERE x IN (FROM c); CREATE OR REPLACE TABLE t AS FROM c",
+        "BEGIN; INSERT INTO t VALUES (3); DELETE FROM t; COMMIT; DROP TABLE t; CREATE TABLE t AS FROM c",
+        "BEGIN; DELETE FROM t; SET VARIABLE n = (SELECT count(*) FROM t); ROLLBACK; CREATE OR REPLACE TABLE t AS FROM c",
+    ],
+)
+def test_own_changes_do_not_conflict_with_a_definition(run_beside_write, writes):
+    assert run_beside_write(f"CREATE TEMP TABLE c AS FROM t; {writes}", "INSERT INTO u VALUES (7)") == (None, [0, 1])
 
 
 def test_insertion_reads_a_table_that_was_created_after_its_definition(run_beside_write):
@@ -210,7 +231,17 @@ def test_insertion_reads_a_table_that_was_created_after_its_definition(run_besid
     assert run_beside_write(text, "CREATE TABLE v AS SELECT 7 AS x") == (None, [0, 1, 7])
 
 
-@pytest.mark.parametrize("template", ["{}", "BEGIN; {}; COMMIT"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{}",
+        "BEGIN; {}; COMMIT",
+        "CREATE VIEW v AS SELECT 1; {}",
+        "CREATE VIEW v AS SELECT 1; BEGIN; {}; COMMIT",
+        "CREATE VIEW v AS SELECT 1; SET VARIABLE k = (SELECT list(x) FROM known); DROP TABLE known; "
+        "CREATE TEMP VIEW known AS SELECT unnest(getvariable('k')); {}",
+    ],
+)
 def test_deletion_fails_if_the_input_of_its_temporary_table_changes(run_beside_write, template):
     text = "CREATE TEMP TABLE known AS FROM u; " + template.format("DELETE FROM t WHERE x NOT IN (FROM known)")
     error, values = run_beside_write(text, "INSERT INTO u VALUES (1)")
@@ -223,7 +254,8 @@ def test_deletion_fails_if_the_input_of_its_temporary_table_changes(run_beside_w
     [
         ("CREATE TEMP TABLE c AS FROM t; INSERT INTO t FROM c", [0, 0, 1, 1, 7]),
         ("CREATE TEMP TABLE c AS FROM u; DELETE FROM t WHERE x IN (FROM c)", [1, 7]),
-        ("CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t WHERE x = 0", [1, 7]),
+        ("CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM u WHERE x = 0", [0, 1, 7]),
+        ("CREATE TEMP TABLE c AS FROM u; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t WHERE x = 0", [1, 7]),
         (
             "CREATE TEMP TABLE c AS FROM u; BEGIN; CREATE TABLE v AS FROM c; INSERT INTO v FROM v; COMMIT; "
             "INSERT INTO t FROM v",

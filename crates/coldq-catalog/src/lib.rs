@@ -51,6 +51,7 @@ pub use tables::table_files::TableFiles;
 pub use tables::table_refresh::{AddedTable, TableSource};
 pub use tables::write_record::WriteRecord;
 pub use versions::private_version::{PrivateVersion, ReadSet};
+pub use versions::read_log::ReadLog;
 pub use versions::restore::Restoration;
 pub use versions::version::{Catalog, DatasetVersion};
 pub use views::{

@@ -163,16 +163,16 @@ impl Connection {
     }
 
     /// Opens what `reads` has of each catalog, and updates those tables in `merged`. Returns the materialized views, and
-    /// the reads of the catalog that the statement may change. `step` is that of [`Self::open_materialized_views`].
+    /// the reads of each catalog by its URL. `step` is that of [`Self::open_materialized_views`].
     pub(crate) async fn open_catalogs(
         &self,
         versions: &PinnedVersions,
         merged: &mut MergedCatalogs,
         reads: &ReadSet,
         step: Option<&(String, PartitionRange)>,
-    ) -> Result<(BTreeMap<String, MaterializedView>, ReadSet)> {
+    ) -> Result<(BTreeMap<String, MaterializedView>, BTreeMap<ObjectLocation, ReadSet>)> {
         merged.check_materialized_views(&reads.relation_names);
-        let (mut openings, mut written_reads) = (Vec::new(), ReadSet::default());
+        let (mut openings, mut reads_by_url) = (Vec::new(), BTreeMap::new());
         let mut views = MaterializedView::select_views(&merged.version, &reads.relation_names);
         let is_readable = |key: &&String| !merged.names.errors.contains_key(*key);
         let readable_keys: BTreeSet<_> = reads.relation_names.iter().filter(is_readable).cloned().collect();
@@ -184,9 +184,7 @@ impl Connection {
                 relation_names.extend(reads.relation_names.iter().cloned());
             }
             let catalog_reads = ReadSet { relation_names, ..reads.clone() };
-            if url == self.get_catalog_url() {
-                written_reads = catalog_reads.clone();
-            }
+            reads_by_url.insert(url.clone(), catalog_reads.clone());
             connection.record_reads(catalog_reads);
             let names = merged.names.select_names(&readable_keys, catalog_name);
             openings.push(async move {
@@ -205,6 +203,6 @@ impl Connection {
                 }
             }
         }
-        Ok((views, written_reads))
+        Ok((views, reads_by_url))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, S3Client};
-use coldq_catalog::{AddedTables, Catalog, Deadline, ReadSet, TableSelection, add_tables};
+use coldq_catalog::{AddedTables, Catalog, Deadline, ReadLog, ReadSet, TableSelection, add_tables};
 use coldq_planner::CostModel;
 use coldq_protocol::{
     Deployment, FailureKind, FunctionSet, Outcome, QueryFailure, QueryId, RerunDecision, SCRATCH_BUCKET_COUNT,
@@ -43,6 +43,8 @@ pub struct Connection {
     pub(crate) statement: Arc<str>,
     /// The transaction that the statements of this connection read and change.
     pub(crate) transaction: Option<Arc<Transaction>>,
+    /// Set while a session runs a text.
+    pub(crate) read_log: Option<Arc<ReadLog>>,
 }
 
 fn parse_scratch_bucket_count(text: &str) -> std::result::Result<u32, String> {
@@ -106,6 +108,7 @@ impl Connection {
             function_set: function_set.unwrap_or_default(),
             statement: Arc::default(),
             transaction: None,
+            read_log: None,
         })
     }
 
@@ -157,6 +160,7 @@ impl Connection {
         Catalog::new(self.cloud.store.clone(), url)
             .with_installation(&self.deployment.root)
             .with_provenance(&self.user, &self.statement)
+            .with_read_log(self.read_log.clone())
             .with_private_version(self.transaction.as_ref().map(|transaction| transaction.get_version(url)))
     }
 

@@ -50,8 +50,8 @@ pub enum ClientError {
     TableChanged(String),
 
     #[error(
-        "{0} was changed after a temporary table or variable before the DELETE had read it, so no row was deleted; \
-         compute that again with the DELETE"
+        "{0} was changed by another client after a temporary table or variable of this text had read it, so this \
+         statement removed no row; compute that again with the statement"
     )]
     DefinitionConflict(String),
 

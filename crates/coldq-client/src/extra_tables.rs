@@ -53,8 +53,8 @@ pub(crate) struct Snapshot {
     /// See [`Connection::list_version_numbers`].
     pub version_numbers: BTreeMap<Option<String>, u64>,
     pub tables: Tables,
-    /// Those of the catalog that the statement may change. It includes what definitions read.
-    pub reads: ReadSet,
+    /// By the URL of their catalog. They include what definitions read.
+    pub reads: BTreeMap<ObjectLocation, ReadSet>,
     pub shared: SharedDefinitions,
     pub original_schemas: BTreeMap<String, SchemaRef>,
     pub reads_uuids: bool,

@@ -379,8 +379,13 @@ impl PreparedStatement {
         self.request.is_write
     }
 
+    /// Returns those of the catalog that the statement may change.
     pub(crate) fn get_reads(&self) -> &ReadSet {
-        &self.input.snapshot.reads
+        &self.input.snapshot.reads[self.connection.get_catalog_url()]
+    }
+
+    pub(crate) fn get_snapshot(&self) -> &Arc<Snapshot> {
+        &self.input.snapshot
     }
 
     pub(crate) fn get_matched_file_keys(&self) -> &[String] {

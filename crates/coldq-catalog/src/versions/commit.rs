@@ -131,6 +131,7 @@ impl Catalog {
                 return Err(CatalogError::CommitFailed { number, cause: error.message });
             }
         }
+        self.read_log.iter().for_each(|log| log.record_commit(&self.root, base, &version));
         let is_conversion = base.number > 0 && base.has_earlier_format();
         let barrier = join_all(is_conversion.then(|| self.store_release_barrier(number)));
         deadline.run_final_step(join(self.store_record_copies(base, &version, body), barrier)).await;

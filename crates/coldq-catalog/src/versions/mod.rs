@@ -10,6 +10,7 @@ mod named_files;
 mod numbered_versions;
 mod orphaned_parts;
 pub(crate) mod private_version;
+pub(crate) mod read_log;
 mod recovery;
 pub(crate) mod restore;
 pub(crate) mod table_message;

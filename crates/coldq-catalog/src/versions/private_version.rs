@@ -26,7 +26,7 @@ pub struct ReadSet {
     pub has_listing: bool,
 }
 
-fn iterate_changed_keys<'a, T: PartialEq>(
+pub(super) fn iterate_changed_keys<'a, T: PartialEq>(
     old: &'a BTreeMap<String, T>,
     new: &'a BTreeMap<String, T>,
 ) -> impl Iterator<Item = &'a String> {
@@ -98,16 +98,13 @@ impl PrivateVersion {
 
     /// Returns a version with the same snapshot and reads, and no changes.
     pub fn copy_snapshot(&self) -> Self {
-        Self { snapshot: self.snapshot.clone(), edited_version: Mutex::default(), reads: self.get_reads().into() }
+        let reads = self.reads.lock().clone().into();
+        Self { snapshot: self.snapshot.clone(), edited_version: Mutex::default(), reads }
     }
 
-    pub fn get_reads(&self) -> ReadSet {
-        self.reads.lock().clone()
-    }
-
-    /// Describes an object that was read from the snapshot, and differs in `version`.
-    pub fn find_conflict(&self, version: &DatasetVersion) -> Option<String> {
-        self.reads.lock().find_conflict(self.snapshot.get()?, version)
+    /// Returns `None` before the first use.
+    pub fn get_snapshot(&self) -> Option<&DatasetVersion> {
+        self.snapshot.get()
     }
 
     pub(super) async fn load_version(&self, catalog: &Catalog) -> Result<DatasetVersion> {

@@ -8,7 +8,7 @@ use coldq_aws::{ObjectLocation, ObjectStore};
 use crate::versions::ancestry::Ancestry;
 use crate::versions::latest_version::ListingState;
 use crate::versions::version_format::FORMAT_VERSION;
-use crate::{CatalogError, Deadline, Materialization, PrivateVersion, Result, StoredPartitions, TableRecord};
+use crate::{CatalogError, Deadline, Materialization, PrivateVersion, ReadLog, Result, StoredPartitions, TableRecord};
 
 pub(crate) const CONCURRENT_VERSION_COUNT: usize = 16;
 /// Every query reads the latest version's statement.
@@ -107,6 +107,7 @@ pub struct Catalog {
     pub(super) author: String,
     pub(super) statement: String,
     pub(super) private_version: Option<Arc<PrivateVersion>>,
+    pub(super) read_log: Option<Arc<ReadLog>>,
 }
 
 impl Catalog {
@@ -119,12 +120,18 @@ impl Catalog {
             author: String::new(),
             statement: String::new(),
             private_version: None,
+            read_log: None,
         }
     }
 
     /// Returns a catalog whose `load_version`, `update_version` and [`crate::add_tables`] obey `deadline`.
     pub fn with_deadline(self, deadline: Deadline) -> Self {
         Self { deadline: Some(deadline), ..self }
+    }
+
+    /// Returns a catalog that applies its commits to `read_log`.
+    pub fn with_read_log(self, read_log: Option<Arc<ReadLog>>) -> Self {
+        Self { read_log, ..self }
     }
 
     /// Returns the catalog as a client sees it whose queries and results are under `coldq_url`.

@@ -1,6 +1,7 @@
 //! Runs texts of statements, and keeps temporary definitions between them.
 
 mod attachments;
+mod definition_reads;
 pub(crate) mod description;
 mod macros;
 mod materialized_views;
@@ -15,7 +16,6 @@ use std::thread::ThreadId;
 use std::time::Instant;
 
 use coldq_aws::draw_system_random;
-use coldq_catalog::{DatasetVersion, PrivateVersion, ReadSet};
 use coldq_encoding::{SubstitutedType, encode_parameter, get_substituted_types};
 use coldq_functions::types::format_type;
 use coldq_sql::{
@@ -69,7 +69,7 @@ pub(crate) struct StatementContext<'a> {
     local_statements: Vec<&'a str>,
     /// What `definitions` becomes if the transaction is rolled back.
     definitions_at_begin: Option<TemporaryDefinitions>,
-    /// The versions that the temporary tables and variables since the text's last write have read. It is never committed.
+    /// The versions that the temporary tables and variables since the text's last write share. It is never committed.
     /// It is `None` if there are none. A transaction uses a copy instead, so this one remains after `ROLLBACK`.
     pub definition_snapshot: Option<Arc<Transaction>>,
     has_one_statement: bool,
@@ -123,10 +123,13 @@ impl StatementContext<'_> {
 
     /// Computes the value now, since later statements may change what its expression reads.
     async fn evaluate_variable(&mut self, variable: &mut Definition) -> Result<()> {
+        let mut inputs = None;
         if variable.needs_query() {
             // A result has the type INTEGER for an untyped NULL.
             let query = format!("SELECT v, typeof(v) = typeof(NULL) FROM (SELECT ({}\n) AS v)", variable.sql);
-            let result = self.prepare_definition(&query, &self.options.clone()).await?.run_query(self.watcher).await?;
+            let statement = self.prepare_definition(&query, &self.options.clone()).await?;
+            inputs = Some(statement.get_snapshot().clone());
+            let result = statement.run_query(self.watcher).await?;
             if result.count_rows() > 1 {
                 let message =
                     format!("the expression of variable `{}` has {} rows", variable.name, result.count_rows());
@@ -157,41 +160,12 @@ impl StatementContext<'_> {
             variable.parameter = Some((name, value));
         }
         variable.sql = format!("SET VARIABLE {} = {}", quote_name(&variable.name), variable.sql);
+        inputs.iter().for_each(|inputs| self.record_definition_reads(&variable.sql, inputs));
         Ok(())
     }
 
     async fn prepare_query(&self, query: &str) -> Result<PreparedStatement> {
         self.connection.prepare_statement(&self.prepend_definitions(query), &self.options, self.watcher).await
-    }
-
-    /// Plans the query of a temporary table or a variable, on the snapshot that the next write is checked against.
-    async fn prepare_definition(&mut self, query: &str, options: &QueryOptions) -> Result<PreparedStatement> {
-        let mut connection = self.connection.clone();
-        connection.transaction.get_or_insert_with(|| self.definition_snapshot.get_or_insert_default().clone());
-        connection.prepare_statement(&self.prepend_definitions(query), options, self.watcher).await
-    }
-
-    fn find_definition_version(&self) -> Option<Arc<PrivateVersion>> {
-        let snapshot = self.definition_snapshot.as_ref().filter(|_| self.connection.transaction.is_none())?;
-        Some(snapshot.get_version(self.connection.get_catalog_url()))
-    }
-
-    /// Returns the version that a write reads: that of the definitions before it, or else the latest.
-    pub async fn load_base_version(&self) -> Result<DatasetVersion> {
-        let catalog = match self.find_definition_version() {
-            Some(version) => self.get_catalog().with_private_version(Some(version)),
-            None => self.get_catalog(),
-        };
-        Ok(catalog.load_version(None).await?)
-    }
-
-    /// Describes an object that the definitions before a write have read, and that differs in `version`.
-    pub fn find_definition_conflict(&self, version: &DatasetVersion) -> Option<String> {
-        self.find_definition_version()?.find_conflict(version)
-    }
-
-    pub fn get_definition_reads(&self) -> ReadSet {
-        self.find_definition_version().map(|version| version.get_reads()).unwrap_or_default()
     }
 }
 
@@ -311,6 +285,7 @@ impl Session {
             has_one_statement: false,
             keeps_attachments: true,
         };
+        context.connection.read_log = Some(Arc::default());
         context.connection.attached_catalogs = self.attached_catalogs.lock().clone();
         context.edit_definitions(|definitions| definitions.pass_tables(tables, self.has_local_table_precedence));
         context
@@ -590,8 +565,10 @@ impl Session {
             let mut options = preserve_row_order(&context.options);
             options.sql.keeps_untyped_nulls = true;
             let statement = context.prepare_definition(&definition.sql, &options).await?;
+            let inputs = statement.get_snapshot().clone();
             let result = statement.run_stored_query(context.watcher, &mut Vec::new()).await?;
             definition.sql = format!("CREATE TEMP TABLE {} AS FROM {}", quote_name(&name), result.get_table_name());
+            context.record_definition_reads(&definition.sql, &inputs);
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));
         } else if kind == ObjectKind::Variable {
             context.evaluate_variable(&mut definition).await?;

@@ -88,7 +88,10 @@ impl StatementContext<'_> {
                     let rest = remove_macro(&entry, drops_table_macro(&entry, requires_table_macro));
                     version.macros.extend(rest.map(|rest| (key, rest)));
                 }
-                _ if version.find_table(name).is_some_and(|table| table.is_created()) => version.remove_table(name),
+                _ if version.find_table(name).is_some_and(|table| table.is_created()) => {
+                    self.check_definition_reads(&version, name, &[])?;
+                    version.remove_table(name);
+                }
                 // A script that drops its temporary table twice must not remove the archive for all users.
                 _ => {
                     let message = format!("`{name}` was indexed by `coldq table add`; `coldq table remove` drops it");

@@ -245,7 +245,7 @@ impl Session {
         let TransactionLog { statements, mut writes, definition_edits } = std::mem::take(&mut *transaction.log.lock());
         let statement = format!("BEGIN; {}; COMMIT", statements.join("; "));
         let url = transaction.written_catalog_url.get().unwrap_or(&self.connection.catalog_url);
-        let connection = self.connection.with_only_catalog(url.clone()).with_new_meter().with_statement(&statement);
+        let connection = context.connection.with_only_catalog(url.clone()).with_new_meter().with_statement(&statement);
         let deadline = context.options.create_deadline(context.watcher);
         let commit = if transaction.has_failed.load(Ordering::SeqCst) {
             Err(ClientError::FailedTransaction)

@@ -1,7 +1,7 @@
 //! `DELETE`: a query selects rows of one version, and the commit removes exactly those.
 //!
 //! Invariant: it is committed only as the successor of a version in which every table and definition that it has read is
-//! unchanged, as is all that the temporary tables and variables since its text's last write have read. So it is
+//! unchanged, as are the inputs of the temporary tables and variables that it uses from its text. So it is
 //! serializable at its commit.
 
 use std::sync::Arc;
@@ -54,9 +54,6 @@ impl StatementContext<'_> {
             )));
         }
         let version = catalog.load_version(None).await?;
-        if let Some(object) = self.find_definition_conflict(&version) {
-            return Err(ClientError::DefinitionConflict(object));
-        }
         has_shared_object(&version, ObjectKind::Table, name)?;
         let stored_table =
             version.find_table(name).cloned().ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
@@ -138,7 +135,13 @@ impl StatementContext<'_> {
         let PreparedDeletion { mut statement, version, stored_table, table } =
             self.prepare_deletion(delete, earlier_cost).await?;
         let (name, mut reads) = (&delete.table_name.shared_name, statement.get_reads().clone());
-        reads.add_reads(self.get_definition_reads());
+        match self.check_definition_reads(&version, name, &statement.get_snapshot().definitions) {
+            Ok(definition_reads) => reads.add_reads(definition_reads),
+            Err(error) => {
+                statement.discard_statement().await;
+                return Err(error);
+            }
+        }
         let (deadline, row_schema) = (statement.deadline.clone(), statement.get_row_schema());
         let uploads = std::mem::take(&mut statement.uploads);
         let selection = self.run_queries(statement, (name, &table), query_ids).await;

@@ -73,6 +73,8 @@ impl StatementContext<'_> {
                  another name, or drop it first with `coldq table remove`",
                 table.url
             )));
+        } else if base.find_table(name).is_some() {
+            self.check_definition_reads(base, name, &[])?;
         }
         let write = self
             .write_new_rows(

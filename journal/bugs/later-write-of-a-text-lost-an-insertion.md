@@ -1,0 +1,13 @@
+# A later write of a text lost a concurrent insertion
+
+- Found by: the models that tested temporary tables, FXH3 and the rest of FXG7.
+- Symptom: `BEGIN; CREATE TEMP TABLE c AS FROM t; COMMIT; CREATE OR REPLACE TABLE t AS FROM c` removed a row that another client had inserted meanwhile. So did the same with any committed write in between,
+  and `DROP TABLE t; CREATE TABLE t AS FROM c`.
+- Cause: one snapshot had two jobs. It gave the definitions consistent inputs, for which it must end at each write, and it detected conflicts, for which it must not end. Two [earlier](write-after-a-temporary-table-lost-an-insertion.md) fixes only moved its end.
+- Fix: a `ReadLog` records what each definition has read, and at which version, and lasts for the whole text. The text's own commits are applied to it, so it differs from the catalog only by other clients' changes.
+  Each statement that removes rows checks its table against the log. `DELETE` also checks the inputs of the definitions that it uses, directly or through others. A transaction checks its snapshot, and adds those names to its reads.
+- Rejected without a trial: checking only the writes that read the temporary table. `CREATE TEMP TABLE c AS FROM t; DELETE FROM t; INSERT INTO t FROM c` loses the row in a statement that does not.
+  Checking every input at every later write would fail an unrelated `DELETE` whenever a temporary table had read a busy table.
+- Cost: no request. `CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t ..` now fails beside an insertion into `t`, which it could delete without having copied it. A test expected that to succeed, and now expects the error.
+- Limit: a definition of an earlier call is not checked. It may be a backup from which the user restores the table on purpose.
+- Tests: `test_write_after_a_definition_loses_no_concurrent_insertion` and the four after it, in `tests/client/test_temporary_tables.py`.
