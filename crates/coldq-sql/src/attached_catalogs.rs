@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use coldq_catalog::DatasetVersion;
 use datafusion::common::{Result, plan_datafusion_err, plan_err};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token};
 
 use crate::definitions::get_name;
 use crate::parser::{LocatedToken, scan_tokens};
@@ -77,6 +77,30 @@ fn find_column_qualifiers(tokens: &[LocatedToken], qualifier: &[&str], table_nam
     (1..tokens.len()).filter_map(find_range).collect()
 }
 
+/// Returns `sql` with an identifier for each table name that is written as a string. The parser gives those no position.
+fn quote_table_strings(sql: &str) -> Result<String> {
+    let list_string_names = |sql: &str| -> Result<Vec<String>> {
+        let parts = list_table_paths(sql)?.into_iter().flat_map(|(path, _)| path.0);
+        let names = parts.filter_map(|part| part.as_ident().filter(|name| name.span == Span::empty()).cloned());
+        Ok(names.map(|name| name.value).filter(|name| !name.contains('/')).collect())
+    };
+    let (mut names, mut quoted_sql, mut end) = (list_string_names(sql)?, sql.to_owned(), sql.len());
+    for token in scan_tokens(sql).0.iter().rev() {
+        let range = token.byte_offset..std::mem::replace(&mut end, token.byte_offset);
+        if let Token::SingleQuotedString(text) = &token.token
+            && names.contains(text)
+        {
+            let mut candidate = quoted_sql.clone();
+            candidate.replace_range(range, &format!("{} ", quote_name(text)));
+            // Otherwise the token is a value.
+            if let Some(other_names) = list_string_names(&candidate).ok().filter(|other| other.len() < names.len()) {
+                (names, quoted_sql) = (other_names, candidate);
+            }
+        }
+    }
+    Ok(quoted_sql)
+}
+
 /// Returns the statement `CREATE TEMP VIEW` for `view_name`. Each name in it that `choose_prefix` selects starts with
 /// the returned text instead of the returned number of its parts. The Boolean is true inside a recursive table of that name.
 /// In the name of a column, `new_qualifier` replaces `old_qualifier`.
@@ -86,6 +110,7 @@ fn rewrite_view(
     (old_qualifier, new_qualifier): (&[&str], &str),
     choose_prefix: impl Fn(&TableName, &str, bool) -> Result<Option<(String, usize)>>,
 ) -> Result<String> {
+    let sql = &quote_table_strings(sql)?;
     let tokens = scan_tokens(sql).0;
     let byte_offsets: BTreeMap<_, _> = tokens.iter().map(|token| (token.span.start, token.byte_offset)).collect();
     let (paths, mut edits) = (list_table_paths(sql)?, BTreeMap::new());

@@ -120,8 +120,9 @@ impl ScopeColumn {
         let qualified_name = table_name.split_once('.').zip(self.catalog_name.as_ref());
         is_same_name(own_name, table_name)
             || qualified_name.is_some_and(|((catalog_name, name), own_catalog_name)| {
-                let catalog_name = if is_same_name(catalog_name, "main") { "memory" } else { catalog_name };
-                is_same_name(catalog_name, own_catalog_name) && is_same_name(name, own_name)
+                // Every catalog has the schema `main`.
+                (is_same_name(catalog_name, "main") || is_same_name(catalog_name, own_catalog_name))
+                    && is_same_name(name, own_name)
             })
     }
 }

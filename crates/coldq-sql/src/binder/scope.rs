@@ -111,8 +111,10 @@ impl<'a, 'b> Scope<'a, 'b> {
             }
             [catalog, schema, table, name, fields @ ..]
                 if is_same_name(&schema.value, "main")
+                    && let catalog_name =
+                        if is_same_name(&catalog.value, "main") { "memory" } else { &catalog.value }
                     && let Some(value) =
-                        self.resolve_name(Some(&format!("{}.{}", catalog.value, table.value)), &name.value)? =>
+                        self.resolve_name(Some(&format!("{catalog_name}.{}", table.value)), &name.value)? =>
             {
                 (value, fields)
             }
