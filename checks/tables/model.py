@@ -321,19 +321,35 @@ def add_part(table: Table, part: Part) -> Table | None:
     return replace(table, parts=table.parts - replaced_parts | {part})
 
 
-def predict_optimize(table: Table, planned_parts: list[Part], may_fail: bool, reported_count: int) -> set[Outcome]:
-    """Steps run concurrently, and each is whole or absent. A failed command keeps those that it reported."""
-    states = {(table, 0)}
+@dataclass(frozen=True)
+class StepReports:
+    """What `table optimize` has printed."""
+
+    row_counts: Counter[int]
+    """Of the committed steps."""
+    is_complete: bool
+    """False if the command was killed or left an outcome unknown, so that it may have committed further steps."""
+
+
+def predict_optimize(table: Table, planned_parts: list[Part], may_fail: bool, reports: StepReports) -> set[Outcome]:
+    """Steps run concurrently, and each is whole or absent. The table keeps exactly those that the command reported."""
+    states: set[tuple[Table, tuple[int, ...]]] = {(table, ())}
     for part in planned_parts:
-        states |= {(successor, count + 1) for state, count in states if (successor := add_part(state, part))}
-    successes = {Outcome(state, state.exists) for state, count in states if count == len(planned_parts)}
-    failures = {Outcome(state, False) for state, count in states if count >= reported_count}
-    if not successes:
+        row_count = len(part.list_days())
+        states |= {
+            (successor, (*counts, row_count)) for state, counts in states if (successor := add_part(state, part))
+        }
+    max_count = max(len(counts) for _, counts in states)
+    has_conflict, outcomes = max_count < len(planned_parts), set()
+    for state, counts in states:
+        if reports.row_counts - Counter(counts) or (reports.is_complete and Counter(counts) != reports.row_counts):
+            continue
+        if may_fail or has_conflict:
+            outcomes.add(Outcome(state, False))
         # The steps with conflicts are discarded, which is no failure if nothing is left to sort.
-        kept_count, order = max(count for _, count in states), planned_parts[0].order
-        states = {(state, count) for state, count in states if count == kept_count and state.exists}
-        return failures | {Outcome(state, True) for state, _ in states if not plan_parts(state, order)}
-    return successes | failures if may_fail else successes
+        if len(counts) == max_count and not (has_conflict and plan_parts(state, planned_parts[0].order)):
+            outcomes.add(Outcome(state, state.exists))
+    return outcomes
 
 
 def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> set[Outcome]:

@@ -260,9 +260,11 @@ class Sequence:
         def predict_outcomes(table: Table, has_fault: bool) -> set[Outcome]:
             may_fail = has_fault or not had_pinned_etags or not table.is_readable(first_listing)
             plans = [model.plan_parts(planned, order) for planned in {table} | (first_tables if has_fault else set())]
-            step_count = len(re.findall(r"step \d+ of \d+ \(.*?\): wrote", self.log[-1]))
+            row_counts = re.findall(r"step \d+ of \d+ \(.*?\): wrote (\d+) row", self.log[-1])
+            is_complete = not re.search("exit code -|unknown", self.log[-1])
+            reports = model.StepReports(Counter(map(int, row_counts)), is_complete)
             outcomes = set[Outcome]().union(
-                *(model.predict_optimize(table, parts, may_fail, step_count) for parts in plans)
+                *(model.predict_optimize(table, parts, may_fail, reports) for parts in plans)
             )
             return outcomes | ({Outcome(table, True)} if has_fault and [] in plans else set())
 

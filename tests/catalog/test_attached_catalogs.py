@@ -8,6 +8,7 @@ from collections import Counter
 import duckdb
 import pytest
 
+from checks.catalogs.reference import COLUMNS
 from checks.catalogs.sequence import Sequence
 from harness.objects import get_root_key, list_paths, read_object
 from tests.support.command_errors import get_error
@@ -26,12 +27,17 @@ DEFINITIONS = [
     "CREATE VIEW mine.hidden AS WITH t AS (SELECT 2 * n AS n FROM t) SELECT t.n, b.source FROM t, own b",
     "CREATE VIEW mine.forms AS -- é\nSELECT 'é', (SELECT max(source) FROM \"T\") AS m, t.n FROM (FROM t SELECT n) t",
     "CREATE VIEW mine.columns AS SELECT mine.t.source AS a, memory.u.source AS b FROM mine.t, memory.u",
+    "CREATE VIEW mine.strings AS SELECT 't' AS n, b.source FROM 't' a, 't'b WHERE a.source <> 't'",
+    "CREATE VIEW mine.schemas AS SELECT main.t.source, main.u.source AS b FROM main.t, u",
     "CREATE VIEW mine.pivoted AS PIVOT t ON source IN ('mine t') USING sum(n)",
     "CREATE VIEW mine.series AS WITH RECURSIVE r AS (SELECT n FROM t UNION ALL SELECT n + 1 FROM r WHERE n < 3) FROM r",
 ]
 VIEW_NAMES = ["mine.own", "mine.fallback", "mine.main.qualified", "shared", "other.nested", "mine.hidden"]
 QUERIES = [
     *(f"FROM {name}" for name in [*VIEW_NAMES, "mine.forms", "mine.columns", "mine.pivoted", "mine.series"]),
+    "FROM mine.strings",
+    "FROM mine.schemas",
+    "SELECT (SELECT main.t.source FROM mine.t) FROM t",
     "SELECT t.source, t.rowid FROM Mine.T",
     "SELECT mine.t.source AS a, memory.t.source AS b, other.main.t.source AS c FROM mine.t, t, other.t",
     "SELECT own.* FROM mine.own",
@@ -217,11 +223,16 @@ def test_random_statements_equal_a_serial_run(cloud):
         sequence = Sequence(cloud, seed)
         try:
             sequence.run_steps(15)
+            # The faults depend on timing, and may have prevented every write to the attached catalog.
+            sequence.is_fault_allowed = False
+            sequence.run_statements("statement", "mine", [f"CREATE TABLE IF NOT EXISTS mine.t {COLUMNS}"])
+            last_number = sequence.get_latest_numbers()["mine"]
+            sequence.run_statements("statement", "mine", [sequence.generator.format_insertion("mine.t")])
+            assert sequence.get_latest_numbers()["mine"] == last_number + 1
         finally:
             print(f"seed={seed}", *sequence.log, sep="\n")
         counts += sequence.counts
-    # Creating the objects takes two checks in each sequence. The faults, and so the later steps, depend on timing.
-    assert counts["check", "succeeded"] > 4
+    assert counts["statement in mine", "succeeded"] >= 4
 
 
 @pytest.mark.parametrize("path", ["", "results", "res*/**"])

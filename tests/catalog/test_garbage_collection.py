@@ -84,11 +84,11 @@ def list_table_files(cloud):
     return [path for path in list_paths(cloud, "catalog/data/") if path.endswith(".parquet")]
 
 
-def list_recorded_files(cloud):
-    """Leaves out the files of backup attempts that lost, which `gc` deletes at any age."""
-    record_paths = [path for path in list_paths(cloud, "catalog/data/") if path.endswith("write.json")]
-    records = b"".join(read_object(cloud, path) for path in record_paths)
-    return [path for path in list_table_files(cloud) if path.encode() in records]
+def disable_backup_attempts(cloud):
+    """Each write then stores only the files that it commits, so that `gc` may delete none."""
+    names = ["replaces_stragglers", "steals_overdue_tasks", "races_final_task", "invokes_twins"]
+    policy = dict.fromkeys(names, False) | {"max_piece_count": 1}
+    return replace(cloud, variables={**cloud.variables, "COLDQ_POLICY": json.dumps(policy)})
 
 
 def test_foreign_objects_under_the_catalog_survive(installation, proxied_cloud):
@@ -263,6 +263,7 @@ def test_write_without_a_version_is_deleted_after_a_day_and_cannot_commit(instal
 
 @pytest.mark.parametrize("is_source_first", [False, True])
 def test_confirmed_write_survives_a_copy_that_replaces_its_version(installation, proxied_cloud, is_source_first):
+    installation = disable_backup_attempts(installation)
     source = installation.with_catalog(f"source-{get_root_key(installation)}")
     run_sql(source, "CREATE TABLE t AS SELECT 1 AS n")
     copy_paths(source, installation, bool)
@@ -272,7 +273,7 @@ def test_confirmed_write_survives_a_copy_that_replaces_its_version(installation,
     head_key = get_root_key(installation) + min(list_paths(installation, "catalog/versions/"))
     installation.create_client().delete_object(Bucket=installation.bucket, Key=head_key)
     copy_paths(source, installation, bool)
-    paths = list_recorded_files(installation)
+    paths = list_table_files(installation)
     assert len(paths) == 3
     proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
 
@@ -380,8 +381,9 @@ def test_losing_attempt_deletes_its_result_files(installation, proxied_cloud):
 
 @pytest.mark.parametrize("age_days", [0, 2])
 def test_transaction_commits_only_if_gc_has_kept_its_files(installation, proxied_cloud, age_days):
+    installation = disable_backup_attempts(installation)
     run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS FROM t")
-    committed_paths = list_recorded_files(installation)
+    committed_paths = list_table_files(installation)
     with start_proxy(proxied_cloud.client_proxy.upstream_url) as proxy:
         with hold_requests(proxy, is_version_write) as arrival:
             variables = {**installation.variables, "AWS_ENDPOINT_URL_S3": proxy.url}

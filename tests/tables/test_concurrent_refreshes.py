@@ -119,14 +119,24 @@ def test_optimize_commits_after_an_insertion_and_a_refresh_that_adds_a_file_and_
     assert table.run_sql("FROM t ORDER BY rowid") == ["1,", "2,", "-1,x", "0,"]
 
 
+def test_concurrent_promotion_refuses_a_file_that_only_the_pending_refresh_has_listed(table):
+    def optimize_and_promote():
+        table.optimize_files("--partition-by", "id", "--sort-by", "id")
+        promotions.append(table.promote_parts("--partition", "id=1", check=False))
+
+    promotions = []
+    table.put_file("c.parquet", id=[3])
+    assert run_with_delayed_commit(table, ["refresh"], optimize_and_promote) == 0
+    assert promotions[0].returncode == 1 and "c.parquet" in promotions[0].stderr
+    assert table.run_sql("SELECT id, filename LIKE '%/catalog/%' FROM t ORDER BY id") == ["1,true", "2,true", "3,false"]
+
+
 def test_listing_is_applied_to_the_result_of_a_concurrent_optimize_and_promotion(table):
     def optimize_and_promote():
         table.optimize_files("--partition-by", "id", "--sort-by", "id")
-        # A promotion refuses a file that no committed refresh has listed. It returns with the same ETag.
-        table.delete_file("c.parquet")
         table.promote_parts("--partition", "id=1")
-        table.put_file("c.parquet", id=[3])
 
-    table.put_file("c.parquet", id=[3])
+    # A promotion refuses an unlisted file beside its sources.
+    table.put_file("later/c.parquet", id=[3])
     assert run_with_delayed_commit(table, ["refresh"], optimize_and_promote) == 0
     assert table.run_sql("SELECT id, filename LIKE '%/catalog/%' FROM t ORDER BY id") == ["1,true", "2,true", "3,false"]
