@@ -103,6 +103,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Telling two histories of a catalog apart](version-chain.md)
 - [Expiry as a version](expiry-as-a-version.md)
 - [The cost of commits, and their backoff](commit-backoff.md)
+- [Reservations for writers that starve](commit-reservations.md)
 - [Indexing and planning 14 TB](archive-catalog.md)
 - [A benchmark of months and years](long-span-benchmark.md)
 - [Writing tables exactly once](table-writes.md)

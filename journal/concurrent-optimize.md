@@ -56,7 +56,7 @@ and the run fails at its end only if the table is not in order. Planning the los
 
 ## Left open
 
-The client takes 9 s of CPU time for the 250 days, mostly because each commit builds manifests again, on the thread that drives the steps. Adding each part of a batch indexes all base files again.
+The client takes 9 s of CPU time for the 250 days, mostly because each commit builds manifests again, on the thread that drives the steps. A batch now indexes the base files once, and not for each part (K38). The gain was not measured.
 
 ## The exact rules, at 1bd77706
 

@@ -25,5 +25,5 @@ Each wrong row came from a rule that removed a candidate of the [day column](../
 
 **Open**, with expected failures in `tests/known_issues/test_table_upkeep_issues.py`. Both were found while fixing the above.
 
-- Files in different partitions never overlap, so a load date in a directory or in the order hides a redelivery, even after `--day-column`. Ignoring such a partition would make each new day need a decision where the day column's range is unknown.
+- Files in different partitions never overlap, so a load date in a directory or in the order hides a redelivery, [until `--day-column`](load-date-directory-hid-a-redelivery.md).
 - If an expiry is the only date and no directory key has the day, a corrected day lacks its other contracts. The table looks like one whose only date is the day.

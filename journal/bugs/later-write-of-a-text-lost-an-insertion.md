@@ -1,6 +1,6 @@
 # A later write of a text lost a concurrent insertion
 
-- Found by: the models that tested temporary tables, FXH3 and the rest of FXG7.
+- Found by: the models that tested temporary tables, FXH3, REC2 and the rest of FXG7; and REC1 and REC3.
 - Symptom: `BEGIN; CREATE TEMP TABLE c AS FROM t; COMMIT; CREATE OR REPLACE TABLE t AS FROM c` removed a row that another client had inserted meanwhile. So did the same with any committed write in between,
   and `DROP TABLE t; CREATE TABLE t AS FROM c`.
 - Cause: one snapshot had two jobs. It gave the definitions consistent inputs, for which it must end at each write, and it detected conflicts, for which it must not end. Two [earlier](write-after-a-temporary-table-lost-an-insertion.md) fixes only moved its end.
@@ -9,5 +9,7 @@
 - Rejected without a trial: checking only the writes that read the temporary table. `CREATE TEMP TABLE c AS FROM t; DELETE FROM t; INSERT INTO t FROM c` loses the row in a statement that does not.
   Checking every input at every later write would fail an unrelated `DELETE` whenever a temporary table had read a busy table.
 - Cost: no request. `CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t ..` now fails beside an insertion into `t`, which it could delete without having copied it. A test expected that to succeed, and now expects the error.
+- REC1: a write took only its own catalog from the snapshot, and `COPY` none, so they mixed two versions of another catalog. So did a query with inlined definitions after evaluated ones (REC3). All now plan on the whole snapshot.
+- A wrong guess: that a committed record equals its decoded form. The log holds the decoded one, or the text's own writes look like conflicts.
 - Limit: a definition of an earlier call is not checked. It may be a backup from which the user restores the table on purpose.
-- Tests: `test_write_after_a_definition_loses_no_concurrent_insertion` and the four after it, in `tests/client/test_temporary_tables.py`.
+- Tests: `test_write_after_a_definition_loses_no_concurrent_insertion` and those after it, in `tests/client/test_temporary_tables.py`.

@@ -12,7 +12,6 @@ failure in `tests/known_issues/`. Those marked *slow* need root, `strace` or idl
 | STO6 | PUTs get 507 after all small objects are deleted | Nothing compacts the index's database | the same, *slow* |
 | STO9 | Recoding fills the other disks while two are full | It keeps every incomplete successor, and continues | `test_full_disk_issues.py` |
 | STO8 | A conflict's message names all three index nodes | It names each node whose loss would end the conflict | `test_index_conflict_issues.py`, *slow* |
-| HIS2 | A distant client's `INSERT` times out beside unrelated commits | Writers race for the next version without fairness | `test_client_link_issues.py` |
 | HIS4 | `cancel`, `result` and `history` do not know a query that runs | The launch precedes the PUT of the record | the same |
 | HIS8 | A waiting client stops a query at 37% of `--max-cost` | Without a census it charges all planned workers | the same |
 | COR8 | `history` times out another client's new query | The client takes its time from one `Date` header | the same |

@@ -25,6 +25,3 @@ interfaces (AWS) and the clients (CLI, CON), and the causes are theirs. Each has
 | LIM9 | A local CSV file with 200,000 columns aborts the client | The Parquet writer allocates 74 kB for each | the same |
 | LIM17 | Megabytes of column names fail the launch | Invocations carry the schemas | the same |
 | CLI15 | A large local table delays a timeout and Ctrl-C | It is encoded synchronously | the same |
-| LIM10 | A large refresh starves beside insertions | Each insertion discards the attempt | `test_refresh_issues.py` |
-| LIM11 | Creating a view ignores `--timeout` | Files × spans are hashed synchronously | the same, *slow* |
-| LIM16 | A view with 40,000 partitions in one file never refreshes | A span cannot be divided | the same, *slow* |

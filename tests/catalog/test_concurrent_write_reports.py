@@ -98,6 +98,17 @@ def test_failed_refresh_names_the_version_that_it_has_committed(table):
     assert process.returncode == 1 and "has committed dataset version 3" in process.stderr
 
 
+@pytest.mark.parametrize("insertion", ["VALUES (3, 1)", "BY NAME SELECT 1 AS day, 3 AS id"])
+def test_insertion_runs_again_after_a_refresh_that_widens_a_column(table, insertion):
+    table.put_file("day=2/a.parquet", venue=["X"], id=[0.5])
+    process = run_with_commit_actions(table, f"INSERT INTO t {insertion}", {2: lambda process: table.refresh_files()})
+    assert process.returncode == 0, process.stderr
+    assert table.run_sql("SELECT id, day, venue FROM t ORDER BY id") == ["0.5,2,X", "1.0,1,", "2.0,1,", "3.0,1,"]
+    entries = json.loads(table.cloud.run_command("history", "--format", "json").stdout)
+    reports = [(entry["status"], entry["committed_version"]) for entry in entries if "INSERT" in entry["sql"]]
+    assert reports == [("succeeded", 3)] * 2
+
+
 def test_insertion_succeeds_beside_a_refresh_that_adds_a_column(table):
     table.put_file("day=2/a.parquet", venue=["X"], id=[4])
     process = run_with_commit_actions(table, "INSERT INTO t VALUES (3, 1)", {2: lambda process: table.refresh_files()})

@@ -7,8 +7,10 @@ import duckdb
 import pyarrow
 import pytest
 
+from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request, start_proxy
 from tests.client.test_python_edges import connection  # noqa: F401
+from tests.support.optimized_tables import Table
 
 
 def test_untyped_null_of_a_temporary_table_is_inserted_as_a_date(connection):  # noqa: F811
@@ -219,7 +221,7 @@ def test_own_insertion_does_not_hide_a_concurrent_one(run_beside_write):
     [
         "INSERT INTO t VALUES (3); DELETE FROM t WHERE x IN (FROM c); CREATE OR REPLACE TABLE t AS FROM c",
         "BEGIN; INSERT INTO t VALUES (3); DELETE FROM t; COMMIT; DROP TABLE t; CREATE TABLE t AS FROM c",
-        "BEGIN; DELETE FROM t; SET VARIABLE n = (SELECT count(*) FROM t); ROLLBACK; CREATE OR REPLACE TABLE t AS FROM c",
+        "BEGIN; DELETE FROM t; SET VARIABLE n = (SELECT max(x) FROM t); ROLLBACK; CREATE OR REPLACE TABLE t AS FROM c",
     ],
 )
 def test_own_changes_do_not_conflict_with_a_definition(run_beside_write, writes):
@@ -270,3 +272,39 @@ def test_write_after_a_definition_commits_beside_an_independent_insertion(run_be
 def test_definitions_before_an_insertion_read_its_version(run_beside_write):
     text = "CREATE TEMP TABLE a AS FROM u; CREATE TEMP TABLE b AS FROM u; INSERT INTO t FROM b UNION ALL FROM u"
     assert run_beside_write(text, "INSERT INTO u VALUES (7)") == (None, [0, 0, 0, 1])
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "CREATE TABLE other.w AS FROM u; INSERT INTO t FROM other.w",
+        "COPY u TO '{prefix}-copy.parquet'; INSERT INTO t FROM '{prefix}-copy.parquet'",
+    ],
+)
+def test_write_outside_the_catalog_reads_the_version_of_its_definitions(run_beside_write, cloud, write):
+    text = f"ATTACH '{{prefix}}' AS other; CREATE TEMP TABLE c AS FROM u; {write}"
+    text = text.format(prefix=f"s3://{cloud.bucket}/other-{uuid4().hex}")
+    assert run_beside_write(text, "INSERT INTO u VALUES (7)") == (None, [0, 0, 1])
+
+
+def test_skipped_creation_does_not_hide_a_concurrent_insertion(run_beside_write):
+    text = (
+        "CREATE TEMP TABLE c AS FROM t; CREATE TABLE IF NOT EXISTS v (x INTEGER); CREATE OR REPLACE TABLE t AS FROM c"
+    )
+    error, values = run_beside_write(text, "CREATE TABLE v (x INTEGER); INSERT INTO t VALUES (7)")
+    assert values == [0, 1, 7]
+    assert "table `t` was changed" in error
+
+
+def test_definitions_that_are_planned_with_their_query_read_the_version_of_earlier_ones(cloud):
+    def commit_insertion(request, _):
+        with lock:
+            if request.method == "PUT" and pending_writes:
+                table.run_sql(pending_writes.pop())
+        return forward_request(request)
+
+    table, pending_writes, lock = Table(cloud), ["INSERT INTO t VALUES (7)"], Lock()
+    table.run_sql("CREATE TABLE t AS FROM range(2) r(x)")
+    text = "CREATE TEMP TABLE a AS FROM t; SET VARIABLE v = 1; CREATE TEMP TABLE b AS FROM t; FROM b EXCEPT FROM a"
+    process = run_proxied_command(table.cloud, commit_insertion, "query", text)
+    assert (process.stdout, pending_writes) == ("x\n", [])

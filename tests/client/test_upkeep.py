@@ -44,7 +44,8 @@ def test_deleted_result_keeps_only_its_history_entry(installation):
     assert installation.run_command("result", query_ids[1]).stdout == "n\n7\n"
     installation.run_command("gc", "--result-retention=0s")
     history = json.loads(installation.run_command("history", "--format=json").stdout)
-    assert [entry["status"] for entry in history] == ["deleted"] * 3
+    # The first query is that of `table add`, whose commit stands.
+    assert [entry["status"] for entry in history] == ["deleted", "deleted", "succeeded"]
 
 
 def test_gc_deletes_only_the_written_files_that_no_record_names(installation):

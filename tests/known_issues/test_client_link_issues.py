@@ -4,7 +4,7 @@ import json
 import time
 from dataclasses import replace
 from email.utils import formatdate
-from threading import Event, Lock
+from threading import Event
 
 import pyarrow as pa
 import pytest
@@ -41,28 +41,6 @@ def test_query_that_runs_is_in_the_history_although_its_client_loses_the_store(c
     query_id, history = query_ids[0], cloud.run_command("history").stdout
 
     assert query_id in history or not has_outcome()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="writers race for the next version, without fairness")
-def test_slow_insertion_commits_beside_a_stream_of_unrelated_commits(cloud, tmp_path):
-    """Another client creates a view during the round trip of each of the insertion's commits."""
-    max_conflict_count = 8
-    cloud, _ = upload_tables(cloud, write_tables(tmp_path, {"source": pa.table({"n": [1]})}))
-    cloud.run_command("query", "CREATE TABLE t AS FROM source")
-    contested_paths, lock = set(), Lock()
-
-    def commit_view_first(request, process):
-        if request.method == "PUT" and "/catalog/versions/" in request.path and "if-none-match" in request.headers:
-            with lock:
-                if request.path not in contested_paths and len(contested_paths) < max_conflict_count:
-                    contested_paths.add(request.path)
-                    # A fair protocol may make this statement wait until its timeout.
-                    cloud.run_command("query", f"CREATE VIEW v{len(contested_paths)} AS SELECT 1", check=False)
-        return forward_request(request)
-
-    process = run_proxied_command(cloud, commit_view_first, "query", "INSERT INTO t VALUES (2)", "--timeout", "300s")
-
-    assert process.returncode == 0 and len(contested_paths) < max_conflict_count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a census, all planned workers are charged")

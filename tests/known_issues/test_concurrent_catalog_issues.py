@@ -1,30 +1,10 @@
 """Known issues: harmless cases that the catalog cannot tell from harmful ones, and so refuses."""
 
-import threading
-
 import pytest
 
 from harness.objects import get_root_key, list_paths, read_object, write_object
 from harness.process import CommandError, wait_until
-from harness.proxied_command import run_proxied_command
-from harness.proxy import forward_request
 from tests.support.old_catalogs import OldCatalog, read_objects
-from tests.support.optimized_tables import Table
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the refresh has not checked the inserted values")
-def test_insertion_succeeds_beside_a_refresh_that_widens_a_column(cloud):
-    def refresh_before_commit(request, process):
-        if request.method == "PUT" and request.path.endswith("write.json"):
-            with lock:
-                refreshes.append(refreshes or table.refresh_files())
-        return forward_request(request)
-
-    table, lock, refreshes = Table(cloud), threading.Lock(), []
-    table.put_file("a.parquet", x=[1])
-    table.add_files()
-    table.put_file("b.parquet", x=[0.5])
-    assert run_proxied_command(table.cloud, refresh_before_commit, "query", "INSERT INTO t VALUES (2)").returncode == 0
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="no written file proves the descent of the last version")

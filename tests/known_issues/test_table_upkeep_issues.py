@@ -41,16 +41,6 @@ def test_redelivery_is_refused_if_only_a_load_time_is_known_to_be_a_time(cloud):
     assert table.add_files(check=False).returncode == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="files in different partitions never overlap")
-def test_redelivery_is_refused_in_the_directory_of_another_load_date(cloud):
-    table = Table(cloud)
-    table.put_file("ds=2026-01-02/a.parquet", id=[1, 2], ts=[datetime(2026, 1, 1)] * 2)
-    table.add_files("--day-column", "ts")
-    table.run_sql("DELETE FROM t WHERE id = 1")
-    table.put_file("ds=2026-01-03/a.parquet", id=[1, 2, 3], ts=[datetime(2026, 1, 1)] * 3)
-    assert table.add_files(check=False).returncode == 1
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files of two days look the same")
 def test_correction_asks_about_its_unchanged_file_if_an_expiry_is_the_only_date(cloud):
     table = Table(cloud)

@@ -180,3 +180,82 @@ def test_promotion_judges_consecutive_files_by_their_event_times(table, hour, lo
     table.add_files()
     table.optimize_files("--partition-by", "date", "--sort-by", "symbol")
     assert table.promote_parts("--all", check=False).returncode == return_code
+
+
+def test_next_day_in_numbered_shards_needs_no_decision(table):
+    table.put_file("year=2026/month=1/shard=3/a", id=[1, 2], ts=TIMES)
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    table.put_file("year=2026/month=1/shard=3/b", id=[3], ts=[datetime(2026, 1, 6, 9)])
+    table.refresh_files()
+    table.put_file("year=2026/month=1/shard=3/c", id=[1, 2, 4], ts=[*TIMES, TIMES[1]])
+    table.assert_refresh_fails("may repeat", "t")
+    assert read_ids(table) == [3]
+
+
+@pytest.mark.parametrize("directory", ["year=2026/month=1/dom=5", "year=2026/mm=1/monthday=5", "jahr=26/monat=1/tag=5"])
+def test_directories_with_an_unusual_name_of_the_day_still_spell_a_date(table, directory):
+    put_delivery(table, f"{directory}/a", 6)
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    put_delivery(table, f"{directory}/b", 7)
+    table.assert_refresh_fails("may repeat", "t")
+
+
+@pytest.mark.parametrize(
+    "directory",
+    ["ds=2026-01-0{}", "load=2026010{}", "year=2026/month={0}/day={0}/hour={0}", "yyyy=2026/mm=0{0}/dd=0{0}"],
+)
+def test_directory_of_a_load_date_does_not_hide_a_redelivery_of_the_day_column(table, directory):
+    table.put_file(f"{directory.format(6)}/venue=1/a.parquet", id=[1, 2], ts=TIMES)
+    table.add_files("--day-column", "ts")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file(f"{directory.format(7)}/venue=1/a.parquet", id=[3, 4], ts=[datetime(2026, 1, 6, 9), None])
+    table.put_file(f"{directory.format(7)}/venue=2/a.parquet", id=[5], ts=TIMES[:1])
+    table.refresh_files()
+    table.put_file(f"{directory.format(8)}/venue=1/a.parquet", id=[1, 2, 7], ts=[*TIMES, TIMES[1]])
+    table.assert_refresh_fails("may repeat", "t")
+    assert sorted(read_ids(table)) == [2, 3, 4, 5]
+
+
+def test_load_date_in_the_order_does_not_hide_a_redelivery_of_the_day_column(table):
+    put_delivery(table, "a", 6, ts=TIMES)
+    table.add_files("--day-column", "ts")
+    table.optimize_files("--sort-by", "load_date,ts")
+    table.promote_parts("--all")
+    put_delivery(table, "b", 7, ts=TIMES)
+    table.assert_refresh_fails("may repeat", "t")
+
+
+def test_load_date_below_the_day_directory_does_not_hide_a_redelivery(table):
+    table.put_file("date=2026-01-05/load_date=2026-01-06/a", id=[1, 2])
+    table.add_files("--day-column", "date")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file("date=2026-01-06/load_date=2026-01-07/a", id=[3])
+    table.refresh_files()
+    table.put_file("date=2026-01-05/load_date=2026-01-07/a", id=[1, 2, 4])
+    table.assert_refresh_fails("may repeat", "t")
+
+
+def test_day_column_without_a_range_leaves_the_directories_to_separate_days(table):
+    put_delivery(table, "date=2026-01-05/a", 6, has_int96=True, ts=TIMES)
+    table.add_files("--day-column", "ts")
+    table.run_sql("DELETE FROM t")
+    put_delivery(table, "date=2026-01-06/a", 7, has_int96=True, ts=[datetime(2026, 1, 6)] * 2)
+    table.refresh_files()
+    assert read_ids(table) == [1, 2]
+
+
+@pytest.mark.parametrize("directory", ["tradedate=2026010{}/venue=1", "yyyy=2026/mm=01/dd=0{}"])
+def test_restore_says_that_an_ambiguous_day_column_may_relate_the_next_day(table, directory):
+    table.put_file(f"{directory.format(5)}/a.parquet", id=[1, 2], ts=TIMES)
+    table.add_files()
+    table.optimize_files("--sort-by", "id,ts")
+    number = int(table.promote_parts("--all").stdout)
+    table.delete_file(f"{directory.format(5)}/a.parquet")
+    table.put_file(f"{directory.format(6)}/a.parquet", id=[3], ts=[datetime(2026, 1, 6, 9)])
+    message = table.cloud.run_command("table", "restore", "t", "--dataset-version", number - 1).stderr
+    assert "Only if those files replace them" in message and "--day-column" in message
+    table.promote_parts()
+    table.refresh_files()
+    assert sorted(read_ids(table)) == [1, 2, 3]

@@ -11,7 +11,7 @@ from urllib.parse import unquote
 import pytest
 
 from harness.objects import list_paths, read_object, write_object
-from harness.proxy import forward_request, start_proxy
+from harness.proxy import create_s3_error, forward_request, start_proxy
 from tests.support.optimized_tables import Table
 
 
@@ -32,6 +32,9 @@ def refresh_with_conflicts(table, commands, *arguments):
     has_exited = Event()
 
     def handle_request(request):
+        if "/versions/0-reserved" in request.path:
+            # Without a stored reservation, the command does not wait.
+            return create_s3_error(403, "AccessDenied")
         # A hedged request waits for the command too.
         with lock:
             # A delayed request must not start a command while the caller checks the catalog.

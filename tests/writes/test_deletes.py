@@ -213,6 +213,9 @@ def run_with_concurrent_commits(table, sql, other_statements):
     lock, version_paths = threading.Lock(), set()
 
     def commit_first(request, _):
+        if "/versions/0-reserved" in request.path:
+            # Without a stored reservation, the other statement does not wait.
+            return create_s3_error(403, "AccessDenied")
         if request.method == "PUT" and "/versions/" in request.path:
             # A hedge of the delayed PUT is the same attempt, and must not overtake the other statement.
             with lock:

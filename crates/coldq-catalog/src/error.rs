@@ -37,7 +37,7 @@ fn format_removal_hint(removed_keys: &[String]) -> String {
 }
 
 /// `day_columns` has the columns that may have the day of a file, unless exactly one does.
-fn format_day_hint(day_columns: Option<&[String]>) -> String {
+pub fn format_day_hint(day_columns: Option<&[String]>) -> String {
     let cause = match day_columns {
         None => return String::new(),
         Some([]) => "No column shows the day of a file, so all may be of one day".to_owned(),

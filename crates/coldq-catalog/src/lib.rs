@@ -22,7 +22,7 @@ pub use columns::schema_merge::SchemaOptions;
 pub use columns::substituted_types::ColumnSubstitution;
 pub use deadline::Deadline;
 pub use encoding::{decode_arrays, encode_arrays};
-pub use error::{CatalogError, Result, SchemaConflict};
+pub use error::{CatalogError, Result, SchemaConflict, format_day_hint};
 pub use footers::bounds::{RawBounds, decode_bounds};
 pub use footers::footer::{ChunkLocation, FileIndex, read_footer};
 pub use footers::index_stage::{PinnedObject, create_index_schema, index_object, plan_object_stage, run_index_task};
@@ -52,6 +52,7 @@ pub use tables::table_refresh::{AddedTable, TableSource};
 pub use tables::write_record::WriteRecord;
 pub use versions::private_version::{PrivateVersion, ReadSet};
 pub use versions::read_log::ReadLog;
+pub use versions::reservations::Reservations;
 pub use versions::restore::Restoration;
 pub use versions::version::{Catalog, DatasetVersion};
 pub use views::{

@@ -3,24 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
 use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, S3Client};
-use coldq_catalog::{AddedTables, Catalog, Deadline, ReadLog, ReadSet, TableSelection, add_tables};
+use coldq_catalog::{Catalog, ReadLog, ReadSet};
 use coldq_planner::CostModel;
 use coldq_protocol::{
     Deployment, FailureKind, FunctionSet, Outcome, QueryFailure, QueryId, RerunDecision, SCRATCH_BUCKET_COUNT,
-    StageGraph, WriteOutcome,
+    WriteOutcome,
 };
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
-use futures::TryStreamExt;
-use itertools::Itertools;
 
 use crate::attached_catalogs::AttachedCatalogs;
 use crate::session::transaction::Transaction;
 use crate::stored_order::create_write_cancellation;
-use crate::{ClientError, QueryWatcher, Result, RunningQuery};
-
-const INDEXING_QUERY_TIMEOUT: Duration = Duration::from_mins(10);
+use crate::{ClientError, Result, RunningQuery};
 
 /// Holds no state of its own on any server. Use it from one Tokio runtime.
 #[derive(Clone)]
@@ -162,32 +157,6 @@ impl Connection {
             .with_provenance(&self.user, &self.statement)
             .with_read_log(self.read_log.clone())
             .with_private_version(self.transaction.as_ref().map(|transaction| transaction.get_version(url)))
-    }
-
-    /// Reads the new footers on workers and commits the next dataset version.
-    ///
-    /// `deadline` covers the whole call. Without it, each query has its own timeout, so that tables of any size can be added.
-    pub async fn add_tables(&self, selection: &TableSelection, deadline: Option<Deadline>) -> Result<AddedTables> {
-        let timeout = deadline.as_ref().map_or(INDEXING_QUERY_TIMEOUT, |deadline| deadline.timeout);
-        let description = match selection {
-            TableSelection::Sources(sources) => {
-                format!("-- table add {}", sources.iter().map(|source| &source.name).join(" "))
-            }
-            TableSelection::Refresh { names, .. } => format!("-- table refresh {}", names.join(" ")),
-        };
-        let run_graph = async |graph: StageGraph| -> Result<Vec<RecordBatch>> {
-            let deadline = deadline.clone().unwrap_or_else(|| Deadline::from_timeout(timeout));
-            let request = self.clone().with_catalog_functions().create_statement_request(&description, &deadline);
-            let handle = self.queries.submit_query(request, &graph).await?;
-            let result = RunningQuery::new(self.clone(), handle).wait_for_result(&QueryWatcher::default()).await?;
-            Ok(result.read_batches()?.1.try_collect().await?)
-        };
-        let catalog = match &deadline {
-            Some(deadline) => self.get_catalog().with_deadline(deadline.clone()),
-            None => self.get_catalog(),
-        };
-        add_tables(&catalog, selection, timeout, coldq_lake::resolve_snapshot, run_graph, ClientError::is_cancellation)
-            .await
     }
 
     /// Returns a query that any client has submitted, whether it has ended or not.

@@ -29,6 +29,8 @@ const MAX_FILE_DATA_BYTES: usize = 63 << 20;
 const MIN_SPLIT_BYTES: usize = 1 << 20;
 /// Refuses a partition key with a value for nearly every row, whose requests would cost more than the scan.
 const MAX_TASK_FILE_COUNT: usize = 30_000;
+/// Identifies the error at that limit.
+pub const FILE_COUNT_ADVICE: &str = "partition by fewer values";
 /// Its value differs for each statement, and so does the ETag of a file with the same rows. A failed `COPY` relies on that.
 const WRITE_ID_KEY: &str = "coldq.write_id";
 const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
@@ -188,7 +190,7 @@ impl FileEncoder {
         let Some((writer, partition_path)) = self.open_file.take() else { return Ok(None) };
         self.file_count += 1;
         if self.file_count > MAX_TASK_FILE_COUNT {
-            return exec_err!("a task would write more than {MAX_TASK_FILE_COUNT} files; partition by fewer values");
+            return exec_err!("a task would write more than {MAX_TASK_FILE_COUNT} files; {FILE_COUNT_ADVICE}");
         }
         Ok(Some(EncodedFile { bytes: writer.finish_file()?, partition_path }))
     }

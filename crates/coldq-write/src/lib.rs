@@ -9,6 +9,7 @@ mod operator;
 mod parquet_writer;
 mod publication;
 
+pub use file_encoder::FILE_COUNT_ADVICE;
 pub use operator::{FileSink, WriteFiles, WrittenFile};
 pub use publication::{
     MAX_JOINED_FILE_BYTES, Publication, decode_uploaded_parts, find_published_etag, plan_publication,

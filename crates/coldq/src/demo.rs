@@ -85,7 +85,11 @@ async fn load_ticks(cloud: &RunningCloud, quotes_per_day: u64) -> Result<Connect
     eprintln!("Generated {} ({} of Parquet)", format_count(row_count, "row"), format_bytes(byte_count));
 
     let added = connection
-        .add_tables(&TableSelection::Sources(sources.into()), Some(Deadline::from_timeout(INDEXING_TIMEOUT)))
+        .add_tables(
+            &TableSelection::Sources(sources.into()),
+            Some(Deadline::from_timeout(INDEXING_TIMEOUT)),
+            &Default::default(),
+        )
         .await?;
     eprintln!("Indexed quotes, trades and symbols as dataset version {}", added.version_number);
     Ok(connection)

@@ -9,13 +9,13 @@ use coldq_catalog::{
     AddedTables, Catalog, Deadline, MissingFiles, RefreshChoices, SnapshotSelection, TableRecord, TableSelection,
     TableSource, remove_tables,
 };
-use coldq_client::{Connection, format_bytes, format_count, order_materialized_views};
+use coldq_client::{ClientError, Connection, format_bytes, format_count, order_materialized_views};
 use coldq_functions::types::{format_type, parse_type};
 use itertools::Itertools;
 
 use crate::optimize::{OptimizeArgs, run_optimize_command};
 use crate::promote::{PromoteArgs, run_promote_command};
-use crate::terminal::{self, print_line, print_message};
+use crate::terminal::{self, InterruptListener, print_line, print_message};
 use crate::versions::{CatalogArgs, VersionCommand, run_version_command};
 use crate::views::{ViewCostLimits, print_materialized_views, refresh_views};
 
@@ -106,6 +106,10 @@ impl IndexOptions {
         !self.retired_names.is_empty() || !self.accepted_names.is_empty()
     }
 
+    fn create_deadline(&self, listener: &InterruptListener) -> Option<Deadline> {
+        self.timeout.map(|timeout| Deadline { interrupt: listener.get_interrupt(), ..Deadline::from_timeout(timeout) })
+    }
+
     fn get_choices(&self, table_count: usize) -> anyhow::Result<RefreshChoices> {
         ensure!(!self.names_files() || table_count == 1, "--retire and --accept need the name of exactly one table");
         ensure!(self.day_column.is_none() || table_count == 1, "--day-column needs the name of exactly one table");
@@ -125,8 +129,9 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     match args.command {
         TableCommand::Add { tables, has_plain_files, options } => {
             let selection = TableSelection::Sources(parse_sources(&tables, has_plain_files, &options)?);
-            let deadline = options.timeout.map(Deadline::from_timeout);
-            let added = connection.add_tables(&selection, deadline).await.context("cannot add tables")?;
+            let listener = InterruptListener::start()?;
+            let (deadline, interrupt) = (options.create_deadline(&listener), listener.get_interrupt());
+            let added = connection.add_tables(&selection, deadline, &interrupt).await.context("cannot add tables")?;
             print_added_tables(&added, &options);
             terminal::print_version(added.version_number);
         }
@@ -140,10 +145,13 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             None => print_message(&format!("table `{name}` has no refused column")),
         },
         TableCommand::Remove { names } => {
-            let number = remove_tables(&catalog, &names).await?;
+            let listener = InterruptListener::start()?;
+            let interrupt = listener.get_interrupt();
+            let number = remove_tables(&catalog.clone().with_interrupt(interrupt.clone()), &names).await;
+            let number = number.map_err(ClientError::from)?;
             terminal::print_version(number);
             // The tables are removed, also if their previous records cannot be read.
-            print_exclusive_rows(&catalog, &names, number - 1).await.ok();
+            interrupt.run_until_cancelled(print_exclusive_rows(&catalog, &names, number - 1)).await;
         }
         TableCommand::List { dataset_version } => {
             let mut version = catalog.load_version(dataset_version).await?;
@@ -176,19 +184,21 @@ async fn run_refresh_command(
     limits: &ViewCostLimits,
 ) -> anyhow::Result<()> {
     let (start_time, selects_all) = (Instant::now(), names.is_empty());
-    let deadline = options.timeout.map(Deadline::from_timeout);
+    let listener = InterruptListener::start()?;
+    let (deadline, interrupt) = (options.create_deadline(&listener), listener.get_interrupt());
     let catalog = match &deadline {
         Some(deadline) => connection.get_catalog().with_deadline(deadline.clone()),
-        None => connection.get_catalog(),
+        None => connection.get_catalog().with_interrupt(interrupt.clone()),
     };
-    let mut view_names = order_materialized_views(&catalog.load_version(None).await.context("cannot refresh tables")?);
+    let version = catalog.load_version(None).await.map_err(ClientError::from).context("cannot refresh tables")?;
+    let mut view_names = order_materialized_views(&version);
     view_names.retain(|view_name| selects_all || names.iter().any(|name| name.eq_ignore_ascii_case(view_name)));
     names.retain(|name| !view_names.contains(&name.to_ascii_lowercase()));
     let (choices, mut version_number, mut failures, mut table_count) =
         (options.get_choices(names.len())?, None, Vec::new(), 0);
     if selects_all || !names.is_empty() {
         let selection = TableSelection::Refresh { names, snapshot_id: options.snapshot_id, choices };
-        let added = connection.add_tables(&selection, deadline).await.context("cannot refresh tables")?;
+        let added = connection.add_tables(&selection, deadline, &interrupt).await.context("cannot refresh tables")?;
         if !added.tables.is_empty() || added.failures.is_empty() {
             print_added_tables(&added, options);
             version_number = Some(added.version_number);
@@ -199,8 +209,11 @@ async fn run_refresh_command(
             options.snapshot_id.is_some() || choices.missing_files.is_some() || !choices.declared_types.is_empty();
         ensure!(!has_choice, "--snapshot, --missing-files and --type need the name of a table");
     }
-    let views = refresh_views(connection, &view_names, limits, (start_time, options.timeout)).await?;
-    views.version_number.or(version_number).into_iter().for_each(terminal::print_version);
+    let views = refresh_views(connection, &view_names, limits, (start_time, options.timeout), &listener).await;
+    // The tables stay committed if the refresh of a view is interrupted.
+    let view_number = views.as_ref().ok().and_then(|views| views.version_number);
+    view_number.or(version_number).into_iter().for_each(terminal::print_version);
+    let views = views?;
     for (name, cause) in failures.iter().chain(&views.failures) {
         print_message(&format!("error: cannot refresh `{name}`: {cause}"));
     }

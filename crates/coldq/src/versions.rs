@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use coldq_catalog::{Catalog, DatasetVersion, Restoration};
+use coldq_catalog::{Catalog, DatasetVersion, Restoration, format_day_hint};
 use coldq_client::{Connection, format_count};
 use itertools::Itertools;
 
@@ -93,8 +93,9 @@ fn print_orphaned_parts(restoration: &Restoration) {
         let files = format_count(restoration.undecided_keys.len() as u64, "deleted source");
         print_message(&format!(
             "warning: the table has the rows of {files}, such as `{key}`, which files such as `{related_key}` may \
-             repeat; keep those rows with `coldq table promote`, or remove them with `coldq table refresh` and \
-             `--missing-files drop`"
+             repeat; keep those rows with `coldq table promote`. Only if those files replace them, remove them with \
+             `coldq table refresh` and `--missing-files drop`{}",
+            format_day_hint(restoration.day_columns.as_deref())
         ));
     }
     if restoration.has_withdrawn_choice {

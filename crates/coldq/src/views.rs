@@ -36,12 +36,12 @@ pub async fn refresh_views(
     names: &[String],
     limits: &ViewCostLimits,
     (start_time, timeout): (Instant, Option<Duration>),
+    listener: &InterruptListener,
 ) -> Result<RefreshedViews> {
     let mut refreshed = RefreshedViews::default();
     if names.is_empty() {
         return Ok(refreshed);
     }
-    let listener = InterruptListener::start()?;
     let options = QueryOptions {
         timeout: timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
         start_time: timeout.map(|_| start_time),
@@ -54,7 +54,9 @@ pub async fn refresh_views(
     for name in names {
         match refresher.refresh_view(name, |step| print_message(&step.describe_summary())).await {
             Ok(number) => refreshed.version_number = Some(number),
-            Err(error) if error.is_cancellation() => return Err(error.into()),
+            Err(error) if error.is_cancellation() => {
+                return Err(anyhow::Error::from(error).context(format!("cannot refresh `{name}`")));
+            }
             Err(error) if error.is_over_cost_limit() && refresher.remaining_dollars < limits.max_cost_dollars => {
                 let cause = format!("{}; raise --max-total-cost", error.format_without_cost_hint());
                 refreshed.failures.push((name.clone(), cause));

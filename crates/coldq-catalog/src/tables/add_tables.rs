@@ -17,8 +17,8 @@ use tokio::sync::OnceCell;
 
 use crate::tables::table_refresh::{RefreshContext, TableRefresh};
 use crate::{
-    AddedTable, Catalog, CatalogError, DatasetVersion, RefreshChoices, ResolveSnapshot, Result, TableRecord,
-    TableSource,
+    AddedTable, Catalog, CatalogError, DatasetVersion, ReadSet, RefreshChoices, Reservations, ResolveSnapshot, Result,
+    TableRecord, TableSource,
 };
 
 const CONCURRENT_TABLE_COUNT: usize = 16;
@@ -102,9 +102,27 @@ pub async fn add_tables<E: From<CatalogError> + Display>(
     run_graph: impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
     is_cancellation: fn(&E) -> bool,
 ) -> Result<AddedTables, E> {
+    let mut reservations = Reservations::default();
+    let added =
+        repeat_refresh(catalog, selection, timeout, resolve_snapshot, run_graph, is_cancellation, &mut reservations)
+            .await;
+    reservations.release_reservations(catalog).await;
+    added
+}
+
+async fn repeat_refresh<E: From<CatalogError> + Display>(
+    catalog: &Catalog,
+    selection: &TableSelection,
+    timeout: Duration,
+    resolve_snapshot: ResolveSnapshot,
+    run_graph: impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
+    is_cancellation: fn(&E) -> bool,
+    reservations: &mut Reservations,
+) -> Result<AddedTables, E> {
     let (start, is_refresh) = (Instant::now(), matches!(selection, TableSelection::Refresh { .. }));
     let mut earlier_refreshes: HashMap<String, TableRefresh> = HashMap::new();
     loop {
+        let (attempt_start_time, catalog) = (Instant::now(), &catalog.clone().with_reservation(reservations.is_held()));
         let base = &catalog.load_version(None).await?;
         let sources = selection.list_sources(catalog, base)?;
         let mut refreshes =
@@ -143,6 +161,9 @@ pub async fn add_tables<E: From<CatalogError> + Display>(
         } else if start.elapsed() > timeout {
             return Err(CatalogError::TablesKeepChanging(timeout).into());
         }
+        let relation_names = sources.iter().map(|source| source.name.to_ascii_lowercase()).collect();
+        let names = ReadSet { relation_names, ..ReadSet::default() };
+        reservations.reserve_attempt(catalog, Some(&names), attempt_start_time.elapsed()).await;
         earlier_refreshes = sources.into_iter().map(|source| source.name).zip(refreshes).collect();
     }
 }
@@ -156,7 +177,7 @@ pub async fn remove_tables(catalog: &Catalog, names: &[String]) -> Result<u64> {
         names.iter().for_each(|name| version.remove_table(name));
         Ok(Some(version))
     };
-    let number = catalog.update_version(catalog.load_latest_version().await?, edit_version).await?;
+    let number = catalog.update_version(catalog.load_version(None).await?, edit_version).await?;
     Ok(number.expect("the edit returns a version or an error"))
 }
 

@@ -68,14 +68,13 @@ impl Catalog {
         let record = &*self.convert_table(record).await?;
         let files = self.load_files(record, &[]).await?;
         let mut state = files.load_state().await?;
-        for part in parts {
-            if !state.add_part(part.clone())? {
-                return Ok(None);
-            }
-            // No refresh can invalidate a part of such a table, so its sources would only take up space.
-            if record.is_created() && state.has_only_written_files() {
-                state.promote_parts(&[state.parts.len() - 1], &FileStatistics::default())?;
-            }
+        if !state.add_parts(parts)? {
+            return Ok(None);
+        }
+        // No refresh can invalidate a part of such a table, so its sources would only take up space.
+        if record.is_created() && state.has_only_written_files() {
+            let part_indices = (state.parts.len() - parts.len()..state.parts.len()).collect_vec();
+            state.promote_parts(&part_indices, &FileStatistics::default())?;
         }
         let mut new_record = files.store_next_record(&state).await?;
         new_record.settings.order = parts.first().map(|part| part.order.clone());

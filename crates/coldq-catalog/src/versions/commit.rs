@@ -9,17 +9,18 @@ use bytes::Bytes;
 use coldq_aws::{Creation, CreationFailure, PutMode, create_with_retries, draw_system_random};
 use futures::future::{join, join_all};
 use itertools::Itertools;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::versions::ancestry::compute_record_hash;
 use crate::versions::latest_version::ListingState;
+use crate::versions::reservations::{ReservationWait, Reservations};
 use crate::versions::version_format::{FORMAT_VERSION, encode_version};
 use crate::{Catalog, CatalogError, DatasetVersion, Deadline, Result};
 
 /// Bounds an update whose caller has no deadline.
 const DEFAULT_UPDATE_TIMEOUT: Duration = Duration::from_secs(120);
 /// For the requests after a commit that affect only speed.
-const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// One head would do. With more, a backup that runs beside commits copies some before they are deleted.
 const RETAINED_HEAD_COUNT: u64 = 8;
 /// About the duration of one attempt. The limit of the random delay doubles with each conflict.
@@ -28,6 +29,8 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Leaves time for about twice as many further attempts.
 const BACKOFFS_PER_TIMEOUT: u32 = 8;
+/// An update that has lost this many attempts reserves the next. Most writers of a short burst need none.
+const RESERVATION_CONFLICT_COUNT: u32 = 3;
 
 fn choose_backoff(earlier_conflict_count: u32, deadline: &Deadline) -> Duration {
     let remaining_time = deadline.timeout.saturating_sub(deadline.start_time.elapsed());
@@ -37,7 +40,9 @@ fn choose_backoff(earlier_conflict_count: u32, deadline: &Deadline) -> Duration 
 
 impl Catalog {
     pub(super) fn get_update_deadline(&self) -> Deadline {
-        self.deadline.clone().unwrap_or_else(|| Deadline::from_timeout(DEFAULT_UPDATE_TIMEOUT))
+        let create_default =
+            || Deadline { interrupt: self.interrupt.clone(), ..Deadline::from_timeout(DEFAULT_UPDATE_TIMEOUT) };
+        self.deadline.clone().unwrap_or_else(create_default)
     }
 
     /// Commits the result of `edit_version` as the successor of `base`, and returns its number. If another writer comes
@@ -46,36 +51,61 @@ impl Catalog {
     /// After any error but [`CatalogError::CommitUnknown`], nothing is committed.
     pub async fn update_version<E: From<CatalogError>, F: Future<Output = Result<Option<DatasetVersion>, E>>>(
         &self,
-        mut base: DatasetVersion,
+        base: DatasetVersion,
         edit_version: impl Fn(DatasetVersion) -> F,
     ) -> Result<Option<u64>, E> {
-        let (deadline, mut conflict_count) = (self.get_update_deadline(), 0);
+        let (deadline, mut reservations) = (self.get_update_deadline(), Reservations::default());
         if let Some(private) = &self.private_version {
             return Ok(deadline.run_step(edit_version(base)).await?.map(|version| private.replace_version(version)));
         }
+        let result = Box::pin(self.repeat_update(base, edit_version, &deadline, &mut reservations)).await;
+        reservations.release_reservations(self).await;
+        result
+    }
+
+    async fn repeat_update<E: From<CatalogError>, F: Future<Output = Result<Option<DatasetVersion>, E>>>(
+        &self,
+        mut base: DatasetVersion,
+        edit_version: impl Fn(DatasetVersion) -> F,
+        deadline: &Deadline,
+        reservations: &mut Reservations,
+    ) -> Result<Option<u64>, E> {
+        let (mut wait, mut start_time) = (ReservationWait::new(deadline), Instant::now());
+        let (mut retry_count, mut conflict_count) = (0, 0);
         loop {
-            let number = base.number + 1;
-            match deadline.run_step(edit_version(base.clone())).await {
-                Ok(None) => return Ok(None),
-                Ok(Some(version)) => {
-                    if Box::pin(self.commit_version(&base, version, &deadline)).await?.is_some() {
-                        return Ok(Some(number));
+            let (number, can_wait) = (base.number + 1, !self.has_reservation && !reservations.is_held());
+            let mut is_postponed = can_wait && wait.is_reserved(&base);
+            if !is_postponed {
+                match deadline.run_step(edit_version(base.clone())).await {
+                    Ok(None) => return Ok(None),
+                    Ok(Some(version)) => {
+                        wait.record_edit(&base, &version);
+                        is_postponed = can_wait && wait.is_reserved(&base);
+                        if !is_postponed && Box::pin(self.commit_version(&base, version, deadline)).await?.is_some() {
+                            return Ok(Some(number));
+                        }
                     }
-                }
-                Err(error) => {
-                    // The objects that the edit reads may have expired with `base`.
-                    if !deadline.run_step(self.is_expired(base.number)).await.unwrap_or(false) {
-                        return Err(error);
+                    Err(error) => {
+                        // The objects that the edit reads may have expired with `base`.
+                        if !deadline.run_step(self.is_expired(base.number)).await.unwrap_or(false) {
+                            return Err(error);
+                        }
                     }
                 }
             }
+            conflict_count += u32::from(!is_postponed);
+            let attempt_duration = start_time.elapsed();
             let reload = async {
-                sleep(choose_backoff(conflict_count, &deadline)).await;
+                sleep(choose_backoff(retry_count, deadline)).await;
+                if conflict_count >= RESERVATION_CONFLICT_COUNT {
+                    reservations.reserve_attempt(self, None, attempt_duration).await;
+                }
+                start_time = Instant::now();
                 self.load_latest_version().await
             };
             base = deadline.run_step(reload).await?;
-            conflict_count += 1;
-            if base.number < number {
+            retry_count += 1;
+            if base.number < number && !is_postponed {
                 let cause = format!("`{}` exists, but the store does not list it", self.locate_version(number));
                 return Err(CatalogError::CommitFailed { number, cause }.into());
             }
@@ -131,19 +161,26 @@ impl Catalog {
                 return Err(CatalogError::CommitFailed { number, cause: error.message });
             }
         }
-        self.read_log.iter().for_each(|log| log.record_commit(&self.root, base, &version));
+        // Later loads are compared with the log, and decoding normalizes a record.
+        if let Some(log) = self.read_log.as_ref().filter(|log| !log.is_empty())
+            && let Ok(stored) = self.decode_version(&location, &body)
+        {
+            log.record_commit(&self.root, base, &stored);
+        }
         let is_conversion = base.number > 0 && base.has_earlier_format();
         let barrier = join_all(is_conversion.then(|| self.store_release_barrier(number)));
         deadline.run_final_step(join(self.store_record_copies(base, &version, body), barrier)).await;
         Ok(Some(version))
     }
 
-    /// Stores the head and the `latest` copy of `version`, and deletes old heads. The commit stands if that fails.
+    /// Stores the head and the `latest` copy of `version`, and deletes old heads and reservations. The commit stands if that fails.
     async fn store_record_copies(&self, base: &DatasetVersion, version: &DatasetVersion, body: Bytes) {
         let (head, copy) = (self.locate_head(version.number, version.ancestry.hash), self.locate_latest_copy());
         let old_heads =
             base.listing_state.heads.iter().filter(|(number, _)| number + RETAINED_HEAD_COUNT <= version.number);
-        let old_keys = old_heads.map(|&(number, hash)| self.locate_head(number, hash).key).collect_vec();
+        let mut old_keys = old_heads.map(|&(number, hash)| self.locate_head(number, hash).key).collect_vec();
+        let old_reservations = base.listing_state.reservations.iter().filter(|reservation| reservation.is_expired);
+        old_keys.extend(old_reservations.map(|reservation| reservation.key.clone()));
         // Until a recovery ends, the old copy may be the only sign of a history without hashes.
         let store_copy = async {
             if !version.is_superseded_history {

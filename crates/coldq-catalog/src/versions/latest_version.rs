@@ -15,6 +15,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 
 use crate::versions::ancestry::iterate_checkpoints;
+use crate::versions::reservations::ListedReservation;
 use crate::versions::version_keys::{parse_head, parse_version_number};
 use crate::{Catalog, CatalogError, DatasetVersion, Result};
 
@@ -33,6 +34,7 @@ pub(crate) struct ListingState {
     pub ancestor_etag_hash: u64,
     /// The `ancestor_etag_hash` of a successor.
     pub current_etag_hash: u64,
+    pub reservations: Vec<ListedReservation>,
 }
 
 /// The start of `versions/`.
@@ -41,6 +43,7 @@ struct VersionListing {
     heads: BTreeMap<(u64, u128), ObjectSummary>,
     /// Newest first.
     records: Vec<(u64, ObjectSummary)>,
+    other_objects: Vec<ObjectSummary>,
 }
 
 fn compute_etag_hash(records: &[(u64, ObjectSummary)]) -> u64 {
@@ -64,6 +67,8 @@ impl Catalog {
                     listing.heads.insert(head, object);
                 } else if let Some(number) = parse_version_number(&object) {
                     listing.records.push((number, object));
+                } else {
+                    listing.other_objects.push(object);
                 }
             }
             if !page.is_truncated || listing.records.len() > COMPARED_RECORD_COUNT {
@@ -98,6 +103,8 @@ impl Catalog {
         Box::pin(self.check_single_history(&latest, &listing, copy)).await?;
         latest.listing_state.heads = listing.heads.into_keys().collect();
         latest.listing_state.current_etag_hash = compute_etag_hash(&listing.records);
+        let parse_reservation = |other| ListedReservation::parse_object(other, object.modified_unix_ms);
+        latest.listing_state.reservations = listing.other_objects.iter().filter_map(parse_reservation).collect();
         Ok(latest)
     }
 

@@ -12,6 +12,7 @@ mod orphaned_parts;
 pub(crate) mod private_version;
 pub(crate) mod read_log;
 mod recovery;
+pub(crate) mod reservations;
 pub(crate) mod restore;
 pub(crate) mod table_message;
 pub(crate) mod version;

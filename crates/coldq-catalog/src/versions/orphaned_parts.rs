@@ -82,6 +82,7 @@ impl Catalog {
         }
         let mut record = TableRecord::clone(&table);
         if !restoration.undecided_keys.is_empty() {
+            restoration.day_columns = state.list_ambiguous_day_columns(&table.settings);
             restoration.has_withdrawn_choice = std::mem::take(&mut record.settings.drops_missing_files);
         }
         if !part_indices.is_empty() {

@@ -45,7 +45,7 @@ fn copy_changes<T: Clone + PartialEq>(
 }
 
 impl ReadSet {
-    fn from_changes(old: &DatasetVersion, new: &DatasetVersion) -> Self {
+    pub(super) fn from_changes(old: &DatasetVersion, new: &DatasetVersion) -> Self {
         let names = iterate_changed_keys(&old.tables, &new.tables).chain(iterate_changed_keys(&old.views, &new.views));
         let names = names.chain(iterate_changed_keys(&old.materializations, &new.materializations));
         Self {

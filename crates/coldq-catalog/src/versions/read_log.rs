@@ -63,6 +63,10 @@ impl ReadLog {
         }));
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     /// `version` is the successor of `base` that the text has committed.
     pub(super) fn record_commit(&self, catalog_root: &ObjectLocation, base: &DatasetVersion, version: &DatasetVersion) {
         for entry in self.0.lock().iter_mut().filter(|entry| entry.catalog_root == *catalog_root) {

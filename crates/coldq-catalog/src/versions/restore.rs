@@ -25,6 +25,8 @@ pub struct Restoration {
     /// The deleted sources of the parts that stay unpromoted because `related_keys` may repeat their rows.
     pub undecided_keys: Vec<String>,
     pub related_keys: Vec<String>,
+    /// The columns that may have the day of a file, unless exactly one does.
+    pub day_columns: Option<Vec<String>>,
     /// True if the table no longer stores `--missing-files drop`, because of `undecided_keys`.
     pub has_withdrawn_choice: bool,
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coldq_aws::{ObjectLocation, ObjectStore};
+use tokio_util::sync::CancellationToken;
 
 use crate::versions::ancestry::Ancestry;
 use crate::versions::latest_version::ListingState;
@@ -108,6 +109,9 @@ pub struct Catalog {
     pub(super) statement: String,
     pub(super) private_version: Option<Arc<PrivateVersion>>,
     pub(super) read_log: Option<Arc<ReadLog>>,
+    /// Applies if there is no `deadline`.
+    pub(super) interrupt: CancellationToken,
+    pub(super) has_reservation: bool,
 }
 
 impl Catalog {
@@ -121,12 +125,24 @@ impl Catalog {
             statement: String::new(),
             private_version: None,
             read_log: None,
+            interrupt: CancellationToken::new(),
+            has_reservation: false,
         }
     }
 
     /// Returns a catalog whose `load_version`, `update_version` and [`crate::add_tables`] obey `deadline`.
     pub fn with_deadline(self, deadline: Deadline) -> Self {
         Self { deadline: Some(deadline), ..self }
+    }
+
+    /// Like [`Self::with_deadline`], for a command without a timeout.
+    pub fn with_interrupt(self, interrupt: CancellationToken) -> Self {
+        Self { interrupt, ..self }
+    }
+
+    /// With `has_reservation`, the caller holds [`crate::Reservations`], so its commits do not wait for those of others.
+    pub fn with_reservation(self, has_reservation: bool) -> Self {
+        Self { has_reservation, ..self }
     }
 
     /// Returns a catalog that applies its commits to `read_log`.
@@ -163,7 +179,9 @@ impl Catalog {
     ) -> Result<T, E> {
         match &self.deadline {
             Some(deadline) => deadline.run_step(step).await,
-            None => step.await,
+            None => {
+                self.interrupt.run_until_cancelled(step).await.unwrap_or_else(|| Err(CatalogError::Interrupted.into()))
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 //! | Key | Contents |
 //! |---|---|
 //! | `versions/0-NUMBER-HASH` | A head: a copy of a recent record, under a key that no other history has |
+//! | `versions/0-reserved-...` | A [reservation](super::reservations) |
 //! | `versions/NUMBER` | The record. Creating it is the commit |
 //! | `latest` | A copy of the latest record, which may be stale |
 

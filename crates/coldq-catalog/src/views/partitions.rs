@@ -3,6 +3,7 @@
 //! A partition is a value of the partition column, as a number. Statistics give each input file a range of them, so the
 //! ends of those ranges cut the numbers into spans whose partitions all have the same inputs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray};
@@ -43,6 +44,36 @@ impl Span {
     }
 }
 
+fn combine_hashes(left: u128, right: u128) -> u128 {
+    xxh3_128([left, right].map(u128::to_le_bytes).as_flattened())
+}
+
+/// The hash of a sequence that changes by one item at a time, in logarithmic time. It depends on the items and their
+/// order, but not on their positions.
+#[derive(Default)]
+struct SequenceHash {
+    /// Hashes, by position.
+    items: BTreeMap<usize, u128>,
+    /// Over the pairs of adjacent items, with 0 before the first and after the last, less that of the empty sequence.
+    sum: u128,
+}
+
+impl SequenceHash {
+    /// Removes the item at `position` if there is one, and otherwise inserts `hash` there.
+    fn toggle_item(&mut self, position: usize, hash: u128) {
+        let previous = self.items.range(..position).next_back().map_or(0, |(_, &hash)| hash);
+        let next = self.items.range(position + 1..).next().map_or(0, |(_, &hash)| hash);
+        let new_pairs = combine_hashes(previous, hash).wrapping_add(combine_hashes(hash, next));
+        let difference = new_pairs.wrapping_sub(combine_hashes(previous, next));
+        if self.items.remove(&position).is_some() {
+            self.sum = self.sum.wrapping_sub(difference);
+        } else {
+            self.items.insert(position, hash);
+            self.sum = self.sum.wrapping_add(difference);
+        }
+    }
+}
+
 #[derive(Debug, Clone)]
 pub struct PartitionStates {
     /// Ascending. Each has a present or a stored fingerprint.
@@ -75,25 +106,27 @@ impl PartitionStates {
         let create_span =
             |(&start, &end)| Span { range: start..end, fingerprint: None, stored_fingerprint: None, row_count: 0 };
         let mut spans = ends.iter().tuple_windows().map(create_span).collect_vec();
-        let combine = |left: u128, right: u128| xxh3_128([left, right].map(u128::to_le_bytes).as_flattened());
-        let mut shared_hash = context.hash_definitions();
+        let (mut shared_hash, mut boundaries) = (context.hash_definitions(), Vec::new());
         for (input_index, InputFiles { table, files }) in (0..).zip(inputs) {
             for (file, ranges) in files.iter().filter(|(file, _)| file.row_count > 0) {
-                let file_hash = combine(input_index, hash_file(table, file));
+                let file_hash = combine_hashes(input_index, hash_file(table, file));
                 if ranges.is_none() {
-                    shared_hash = combine(shared_hash, file_hash);
+                    shared_hash = combine_hashes(shared_hash, file_hash);
                 }
                 for range in ranges.iter().flatten() {
-                    let covered_spans = &mut spans[find_spans(range)];
-                    covered_spans[0].row_count += file.row_count;
-                    for span in covered_spans {
-                        span.fingerprint = Some(combine(span.fingerprint.unwrap_or_default(), file_hash));
-                    }
+                    let (Range { start, end }, position) = (find_spans(range), boundaries.len());
+                    spans[start].row_count += file.row_count;
+                    boundaries.extend([(start, position, file_hash), (end, position, file_hash)]);
                 }
             }
         }
-        for span in &mut spans {
-            span.fingerprint = span.fingerprint.map(|hash| combine(shared_hash, hash));
+        boundaries.sort_unstable();
+        let (mut boundaries, mut open_files) = (boundaries.into_iter().peekable(), SequenceHash::default());
+        for (index, span) in spans.iter_mut().enumerate() {
+            while let Some((_, position, file_hash)) = boundaries.next_if(|boundary| boundary.0 == index) {
+                open_files.toggle_item(position, file_hash);
+            }
+            span.fingerprint = (!open_files.items.is_empty()).then(|| combine_hashes(shared_hash, open_files.sum));
         }
         for Segment { range, fingerprint } in &stored.segments {
             spans[find_spans(range)].iter_mut().for_each(|span| span.stored_fingerprint = Some(*fingerprint));
@@ -139,18 +172,32 @@ impl PartitionStates {
         self.iterate_invalid_runs().find_map(choose_spans)
     }
 
-    /// Returns the record of the valid partitions and those in `computed_range`, without its table.
+    /// Returns the value inside `range` at which the second half of its input files starts, unless all start together.
+    pub fn find_middle_boundary(&self, range: &PartitionRange) -> Option<i128> {
+        let spans = self.spans.iter().filter(|span| span.row_count > 0 && range.contains(&span.range.start));
+        let starts = spans.map(|span| span.range.start).collect_vec();
+        (starts.len() > 1).then(|| starts[starts.len() / 2])
+    }
+
+    /// Returns the record of the valid partitions and those in `computed_range`, without its table. That range starts
+    /// with a span, but may end inside one.
     pub(super) fn describe_partitions(&self, computed_range: &PartitionRange) -> StoredPartitions {
-        let is_stored = |span: &&Span| span.is_valid() || computed_range.contains(&span.range.start);
-        let segments = (self.spans.iter().filter(is_stored))
-            .filter_map(|span| Some(Segment { range: span.range.clone(), fingerprint: span.fingerprint? }))
+        let find_stored_end = |span: &Span| match span.is_valid() {
+            true => Some(span.range.end),
+            false => computed_range.contains(&span.range.start).then(|| span.range.end.min(computed_range.end)),
+        };
+        let segments = (self.spans.iter())
+            .filter_map(|span| {
+                Some(Segment { range: span.range.start..find_stored_end(span)?, fingerprint: span.fingerprint? })
+            })
             .coalesce(|left, right| {
                 match left.range.end == right.range.start && left.fingerprint == right.fingerprint {
                     true => Ok(Segment { range: left.range.start..right.range.end, ..left }),
                     false => Err((left, right)),
                 }
             });
-        let is_complete = self.spans.iter().all(|span| is_stored(&span) || span.fingerprint.is_none());
+        let is_complete =
+            self.spans.iter().all(|span| find_stored_end(span) == Some(span.range.end) || span.fingerprint.is_none());
         let complete_hash = is_complete.then_some(self.records_hash);
         StoredPartitions { segments: segments.collect(), complete_hash, ..StoredPartitions::default() }
     }
@@ -165,6 +212,26 @@ fn enclose_spans<'a>(spans: impl Iterator<Item = &'a Span>) -> Option<PartitionR
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sequence_hash_depends_only_on_the_items_and_their_order() {
+        let compute_sum = |changes: &[(usize, u128)]| {
+            let mut sequence = SequenceHash::default();
+            changes.iter().for_each(|&(position, hash)| sequence.toggle_item(position, hash));
+            sequence.sum
+        };
+        let sequences = (0..=4).flat_map(|length| (1..=4).permutations(length)).collect_vec();
+        let sums = sequences.iter().map(|items| compute_sum(&items.iter().copied().enumerate().collect_vec()));
+        assert_eq!(sums.unique().count(), sequences.len());
+        assert_eq!(compute_sum(&[(9, 3), (4, 7), (2, 1), (5, 2), (4, 7)]), compute_sum(&[(0, 1), (1, 2), (2, 3)]));
+    }
+
+    #[test]
+    fn step_that_ends_inside_a_span_leaves_its_rest_missing() {
+        let span = Span { range: 0..100, fingerprint: Some(1), stored_fingerprint: None, row_count: 100 };
+        let stored = PartitionStates { spans: vec![span], records_hash: 0 }.describe_partitions(&(0..40));
+        assert_eq!((stored.segments, stored.complete_hash), (vec![Segment { range: 0..40, fingerprint: 1 }], None));
+    }
 
     #[test]
     fn steps_are_bounded_by_rows_and_by_valid_partitions() {

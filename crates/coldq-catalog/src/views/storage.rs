@@ -158,7 +158,7 @@ impl Catalog {
 
 /// The output of one query of a refresh.
 pub struct ComputedPartitions<'a> {
-    /// A result of [`PartitionStates::choose_step`].
+    /// A result of [`PartitionStates::choose_step`], or the start of one.
     pub range: PartitionRange,
     /// Each has one partition, and those ascend.
     pub files: &'a [IndexedFile],

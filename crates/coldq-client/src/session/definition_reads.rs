@@ -7,7 +7,7 @@ use coldq_catalog::{DatasetVersion, ReadSet};
 
 use super::StatementContext;
 use crate::extra_tables::Snapshot;
-use crate::{ClientError, PreparedStatement, QueryOptions, Result};
+use crate::{ClientError, Connection, PreparedStatement, QueryOptions, Result};
 
 impl StatementContext<'_> {
     /// Plans the query of a temporary table or a variable, on the snapshot that the next write reads.
@@ -16,15 +16,24 @@ impl StatementContext<'_> {
         query: &str,
         options: &QueryOptions,
     ) -> Result<PreparedStatement> {
-        let mut connection = self.connection.clone();
-        connection.transaction.get_or_insert_with(|| self.definition_snapshot.get_or_insert_default().clone());
-        connection.prepare_statement(&self.prepend_definitions(query), options, self.watcher).await
+        if self.connection.transaction.is_none() {
+            self.definition_snapshot.get_or_insert_default();
+        }
+        self.get_reading_connection().prepare_statement(&self.prepend_definitions(query), options, self.watcher).await
+    }
+
+    /// Returns a connection for planning only. It reads each catalog as the transaction does, or else the definitions.
+    pub fn get_reading_connection(&self) -> Connection {
+        let transaction = self.connection.transaction.as_ref().or(self.definition_snapshot.as_ref());
+        self.connection.clone().with_transaction(transaction.cloned())
     }
 
     /// `definition` is the evaluated statement of a query that [`Self::prepare_definition`] has planned with `inputs`.
     pub(super) fn record_definition_reads(&self, definition: &str, inputs: &Snapshot) {
-        let transaction = self.connection.transaction.as_ref().or(self.definition_snapshot.as_ref());
-        let Some((log, transaction)) = self.connection.read_log.as_ref().zip(transaction) else { return };
+        let Connection { read_log: Some(log), transaction: Some(transaction), .. } = self.get_reading_connection()
+        else {
+            return;
+        };
         // A catalog that is read at a chosen version has no snapshot, and replacing its later rows is intended.
         let catalog_reads = inputs.reads.iter().filter_map(|(url, reads)| {
             let version = transaction.get_version(url).get_snapshot()?.clone();
@@ -35,11 +44,8 @@ impl StatementContext<'_> {
 
     /// Returns the version that a write reads: that of the definitions before it, or else the latest.
     pub async fn load_base_version(&self) -> Result<DatasetVersion> {
-        let mut catalog = self.get_catalog();
-        if let Some(snapshot) = self.definition_snapshot.as_ref().filter(|_| self.connection.transaction.is_none()) {
-            catalog = catalog.with_private_version(Some(snapshot.get_version(self.connection.get_catalog_url())));
-        }
-        Ok(catalog.load_version(None).await?)
+        let catalog = self.get_reading_connection().get_catalog();
+        Ok(catalog.with_deadline(self.options.create_deadline(self.watcher)).load_version(None).await?)
     }
 
     /// Call it before a statement removes rows of `table_name`. See [`coldq_catalog::Catalog::check_logged_reads`].

@@ -165,7 +165,9 @@ impl StatementContext<'_> {
     }
 
     async fn prepare_query(&self, query: &str) -> Result<PreparedStatement> {
-        self.connection.prepare_statement(&self.prepend_definitions(query), &self.options, self.watcher).await
+        self.get_reading_connection()
+            .prepare_statement(&self.prepend_definitions(query), &self.options, self.watcher)
+            .await
     }
 }
 

@@ -83,8 +83,10 @@ impl StatementContext<'_> {
             text_leaf_indices: Vec::new(),
             substituted_types: None,
         };
-        let statement =
-            connection.prepare_query(&sql, &preserve_row_order(&self.options), None, Some(&sink), self.watcher).await?;
+        let statement = self
+            .get_reading_connection()
+            .prepare_query(&sql, &preserve_row_order(&self.options), None, Some(&sink), self.watcher)
+            .await?;
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
         let mut commit = self.export_files(&copy, &destination, &mut write).await;
         // An export that returns the store's error has left nothing, and the staged files serve its new uploads.

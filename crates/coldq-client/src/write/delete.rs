@@ -5,11 +5,12 @@
 //! serializable at its commit.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use coldq_catalog::{CatalogError, DatasetVersion, SelectedRows, TableChange, TableRecord};
+use coldq_catalog::{CatalogError, DatasetVersion, Reservations, SelectedRows, TableChange, TableRecord};
 use coldq_protocol::QueryId;
 use coldq_scan::ParquetTable;
 use coldq_sql::{Delete, DeleteTarget, ObjectKind};
@@ -21,7 +22,7 @@ use crate::session::StatementContext;
 use crate::session::shared::has_shared_object;
 use crate::{Change, ClientError, PreparedStatement, QueryCost, QueryOptions, QueryResult, Result, format_count};
 
-/// A statement whose inputs change before its commit runs again, up to this many times in all.
+/// A statement whose inputs change before its commit reserves them and runs again, up to this many times in all.
 const MAX_RUN_COUNT: u32 = 5;
 
 /// A `DELETE` whose first query is planned.
@@ -130,6 +131,7 @@ impl StatementContext<'_> {
         &self,
         delete: &Delete,
         earlier_cost: QueryCost,
+        has_reservation: bool,
         query_ids: &mut Vec<QueryId>,
     ) -> Result<(Write, Result<Option<u64>>, u64)> {
         let PreparedDeletion { mut statement, version, stored_table, table } =
@@ -158,6 +160,7 @@ impl StatementContext<'_> {
             row_schema,
             result,
             query_ids: query_ids.clone(),
+            has_reservation,
         };
         let (read_number, mut commit) = (version.number, Ok(None));
         if let Some(next) = next_table {
@@ -170,19 +173,23 @@ impl StatementContext<'_> {
     /// The queries of all runs get the statement's outcome, at its end: a conflict is not final while a run follows.
     pub(crate) async fn delete_rows(&self, delete: &Delete) -> Result<Change> {
         let (mut cost, mut run_count, mut query_ids) = (QueryCost::default(), 1, Vec::new());
-        let (write, commit, read_number) = loop {
-            match Box::pin(self.run_deletion(delete, cost, &mut query_ids)).await {
+        let (catalog, mut reservations) = (self.get_catalog(), Reservations::default());
+        let last_run = loop {
+            let start_time = Instant::now();
+            match Box::pin(self.run_deletion(delete, cost, reservations.is_held(), &mut query_ids)).await {
                 Ok((write, Err(ClientError::TableChanged(_)), _)) if run_count < MAX_RUN_COUNT => {
                     (cost, run_count) = (write.result.report.get_cost(), run_count + 1);
+                    reservations.reserve_attempt(&catalog, Some(&write.reads), start_time.elapsed()).await;
                 }
-                Ok(run) => break run,
-                Err(error) => {
-                    let deadline = self.options.create_deadline(self.watcher);
-                    self.connection.record_write_outcome(&query_ids, &describe_failure(&error), &deadline).await;
-                    return Err(error);
-                }
+                run => break run,
             }
         };
+        reservations.release_reservations(&catalog).await;
+        if let Err(error) = &last_run {
+            let deadline = self.options.create_deadline(self.watcher);
+            self.connection.record_write_outcome(&query_ids, &describe_failure(error), &deadline).await;
+        }
+        let (write, commit, read_number) = last_run?;
         let name = &delete.table_name.shared_name;
         let description = format!("deleted {} from table `{name}`", format_count(write.deleted_row_count, "row"));
         let change = write.finish_write(name, commit).await?;

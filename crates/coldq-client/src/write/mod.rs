@@ -7,6 +7,7 @@ mod copy;
 mod delete;
 mod export;
 mod export_requests;
+mod indexing;
 mod optimize;
 mod optimize_units;
 mod outcome;
@@ -58,6 +59,8 @@ struct Write {
     result: QueryResult,
     /// The statement's queries that need a [`coldq_protocol::WriteOutcome`].
     query_ids: Vec<QueryId>,
+    /// See [`Catalog::with_reservation`].
+    has_reservation: bool,
 }
 
 impl Connection {
@@ -100,6 +103,7 @@ impl Connection {
                 row_schema,
                 result,
                 query_ids: query_ids.clone(),
+                has_reservation: false,
             })
         };
         let write = write_files.await;
@@ -121,7 +125,7 @@ fn check_columns(subject: &str, actual: &[String], expected: &[String]) -> Resul
 
 impl Write {
     fn get_catalog(&self) -> Catalog {
-        self.connection.get_catalog().with_deadline(self.deadline.clone())
+        self.connection.get_catalog().with_deadline(self.deadline.clone()).with_reservation(self.has_reservation)
     }
 
     /// Fails unless each file has exactly the columns of `table`. A reader would take a missing one for NULL.

@@ -2,7 +2,7 @@
 
 use coldq_catalog::{Catalog, CatalogError, DatasetVersion, TableChange};
 use coldq_encoding::{SubstitutedTypes, get_storage_schema};
-use coldq_sql::{Definition, Insert, InsertTarget, ObjectKind};
+use coldq_sql::{Definition, Insert, InsertColumns, InsertTarget, ObjectKind};
 use coldq_write::FileSink;
 
 use super::{Write, check_columns, label_query};
@@ -57,8 +57,10 @@ impl StatementContext<'_> {
         let (connection, sql) = (&self.connection, label_query(label, &self.prepend_definitions(query)));
         let sink = FileSink { substituted_types, ..connection.create_file_sink() };
         let version = (options.dataset_version.is_none() || connection.written_catalog_name.is_some()).then_some(base);
-        let statement =
-            connection.prepare_query(&sql, &preserve_row_order(options), version, Some(&sink), self.watcher).await?;
+        let statement = self
+            .get_reading_connection()
+            .prepare_query(&sql, &preserve_row_order(options), version, Some(&sink), self.watcher)
+            .await?;
         connection.run_write(statement, sink, self.watcher).await
     }
 
@@ -99,33 +101,66 @@ impl StatementContext<'_> {
         write.finish_write(&format!("table `{name}`"), commit.map(Some)).await
     }
 
-    /// Concurrent insertions into one table all succeed, in the order of their commits.
-    pub(crate) async fn insert_rows(&self, Insert { table_name: name, columns, query }: Insert) -> Result<Change> {
-        let version = self.load_base_version().await?;
-        has_shared_object(&version, ObjectKind::Table, &name)?;
-        let table = version.find_table(&name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
+    /// Writes the rows for the table in `version`, and commits them. `earlier_write` is a run that has committed nothing.
+    async fn run_insertion(
+        &self,
+        Insert { table_name: name, columns, query }: &Insert,
+        version: &DatasetVersion,
+        earlier_write: Option<&Write>,
+    ) -> Result<(Write, Result<Option<u64>>)> {
+        has_shared_object(version, ObjectKind::Table, name)?;
+        let table = version.find_table(name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
         table.check_is_writable()?;
         let mut options = self.options.clone();
-        options.sql.insert_target = Some(InsertTarget { column_types: table.list_column_types(), columns });
+        options.earlier_cost = earlier_write.map_or(options.earlier_cost, |write| write.result.report.get_cost());
+        options.sql.insert_target =
+            Some(InsertTarget { column_types: table.list_column_types(), columns: columns.clone() });
         let substituted_types = table.list_substitutions().into_iter().map(|column| column.types).collect();
-        let write = self
-            .write_new_rows(
-                &format!("INSERT INTO {}", self.qualify_name(&name)),
-                &query,
-                &options,
-                &version,
-                Some(substituted_types),
-            )
-            .await?;
+        let label = format!("INSERT INTO {}", self.qualify_name(name));
+        let write = self.write_new_rows(&label, query, &options, version, Some(substituted_types)).await?;
         let commit_rows = async {
             if write.count_rows() == 0 {
                 return Ok(None);
             }
             write.commit_files().await?;
             let change = TableChange::Insert(write.indexed_files.clone());
-            write.commit_change(version.clone(), (&name, table), &change).await.map(Some)
+            write.commit_change(version.clone(), (name, table), &change).await.map(Some)
         };
         let commit = commit_rows.await;
+        Ok((write, commit))
+    }
+
+    /// Returns the latest version if its table `name` has the URL of that in `base`, but a refresh has changed its columns.
+    async fn find_retyped_version(&self, base: &DatasetVersion, name: &str) -> Option<DatasetVersion> {
+        // The statement must read the version of the definitions before it.
+        let planned = base.find_table(name).filter(|_| self.definition_snapshot.is_none())?;
+        let latest = self.get_catalog().load_version(None).await.ok()?;
+        let table = latest.find_table(name)?;
+        (table.url == planned.url && !table.accepts_files_of(planned)).then_some(latest)
+    }
+
+    /// Concurrent insertions into one table all succeed, in the order of their commits. If a refresh removes or retypes
+    /// a column meanwhile, the statement runs once more for the new columns. The queries of both runs get its outcome.
+    pub(crate) async fn insert_rows(&self, mut insert: Insert) -> Result<Change> {
+        let (mut version, name) = (self.load_base_version().await?, insert.table_name.clone());
+        let (mut write, mut commit) = Box::pin(self.run_insertion(&insert, &version, None)).await?;
+        if matches!(commit, Err(ClientError::TableChanged(_)))
+            && let Some(latest) = self.find_retyped_version(&version, &name).await
+        {
+            if let (InsertColumns::ByPosition, Some(planned)) = (&insert.columns, version.find_table(&name)) {
+                insert.columns =
+                    InsertColumns::Listed(planned.columns.iter().map(|column| column.name.clone()).collect());
+            }
+            match Box::pin(self.run_insertion(&insert, &latest, Some(&write))).await {
+                Ok((mut next_write, next_commit)) => {
+                    let query_id = write.result.report.record.query_id;
+                    write.connection.discard_files(&write.directory, Some(query_id), &write.deadline).await;
+                    next_write.query_ids.append(&mut write.query_ids);
+                    (write, commit, version) = (next_write, next_commit, latest);
+                }
+                Err(error) => commit = Err(error),
+            }
+        }
         let change = write.finish_write(&format!("table `{name}`"), commit).await?;
         Ok(Change { dataset_version: change.dataset_version.or(Some(version.number)), ..change })
     }

@@ -16,6 +16,9 @@ use crate::{CatalogError, Result, TableColumn};
 /// The last words of the names of partition columns that have a day, or else a year or a month, in any type.
 const DAY_WORDS: [&str; 7] = ["date", "day", "d", "dt", "ds", "ymd", "yyyymmdd"];
 const YEAR_OR_MONTH_WORDS: [&str; 4] = ["year", "month", "y", "m"];
+const YEAR_WORDS: [&str; 2] = ["year", "yyyy"];
+/// With those, the names of the directories that spell a date and an hour.
+const CALENDAR_WORDS: [&str; 5] = ["yyyy", "mm", "dd", "hour", "hh"];
 const TIME_WORDS: [&str; 3] = ["ts", "time", "timestamp"];
 /// What may precede such a word in the name of the rows' own day. `expiry_date` and `load_date` are other days.
 const EVENT_PREFIXES: [&str; 6] = ["", "trade", "trading", "business", "session", "event"];
@@ -38,12 +41,19 @@ pub(super) struct DayColumns<'a> {
     pub has_calendar_directories: bool,
     /// True if `--day-column` has named the only candidate.
     pub is_declared: bool,
+    /// The partition columns and the order's dates that may be the day of a delivery, since `--day-column` names another.
+    pub delivery_columns: Vec<&'a TableColumn>,
     /// The directories whose values only number the days of a month or a year.
     ordinal_columns: Vec<&'a TableColumn>,
 }
 
 pub(super) fn is_date_or_timestamp(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Date32 | DataType::Timestamp(..))
+}
+
+fn starts_with_date(value: &str) -> bool {
+    let digits: String = value.chars().filter(char::is_ascii_digit).take(MAX_DATE_LENGTH).collect();
+    digits.parse().is_ok_and(|number| DATE_NUMBERS.contains(&number))
 }
 
 fn is_one_of(word: &str, words: &[&str]) -> bool {
@@ -71,6 +81,13 @@ impl TableColumn {
 
     fn has_event_name(&self, words: &[&str]) -> bool {
         self.strip_last_word(words).is_some_and(|prefix| is_one_of(prefix, &EVENT_PREFIXES))
+    }
+
+    /// Returns true for a name such as `dd`, `dom`, `trade_dd` or `monthday`.
+    fn may_name_day(&self) -> bool {
+        let name = self.name.to_ascii_lowercase();
+        name.split('_').any(|word| word.starts_with('d'))
+            || DAY_WORDS.iter().any(|word| word.len() > 1 && name.contains(word))
     }
 
     /// Returns true for a date or a timestamp, and for a partition column that is named like a day.
@@ -146,13 +163,12 @@ impl TableState {
 
     /// Returns true if one of `columns` has a value such as `20260105`, or if they may be a year, a month and a day.
     fn has_calendar_directories(&self, columns: &[&TableColumn]) -> bool {
-        let starts_with_date = |value: &str| {
-            let digits: String = value.chars().filter(char::is_ascii_digit).take(MAX_DATE_LENGTH).collect();
-            digits.parse().is_ok_and(|number| DATE_NUMBERS.contains(&number))
-        };
         let short_columns = self.columns.iter().filter(|column| self.has_numeric_directories(column, YEAR_LENGTH));
+        // Beside `year=`, a day would have an English name too, so `shard=3` is none.
+        let lacks_day = short_columns.clone().any(|column| column.has_event_name(&YEAR_WORDS))
+            && !short_columns.clone().any(TableColumn::may_name_day);
         columns.iter().any(|column| self.iterate_directory_values(column).any(starts_with_date))
-            || !columns.is_empty() && short_columns.count() >= CALENDAR_COLUMN_COUNT
+            || !columns.is_empty() && short_columns.count() >= CALENDAR_COLUMN_COUNT && !lacks_day
     }
 }
 
@@ -185,7 +201,7 @@ impl<'a> DayColumns<'a> {
             }));
         }
         let is_ordinal = |column: &&TableColumn| state.has_numeric_directories(column, MAX_ORDINAL_LENGTH);
-        Self {
+        let mut days = Self {
             columns,
             order,
             ordinal_columns: candidates.iter().copied().filter(is_ordinal).collect(),
@@ -193,7 +209,28 @@ impl<'a> DayColumns<'a> {
             has_calendar_directories: state.has_calendar_directories(&directory_columns),
             directory_columns,
             is_declared: declared_column.is_some(),
+            delivery_columns: Vec::new(),
+        };
+        if let Some(declared) = declared_column {
+            let own_columns = days.list_calendar_columns(declared);
+            let may_have_delivery_days = |column: &&TableColumn| match column.partitions_table(order) {
+                true => {
+                    column.has_days(order)
+                        || column
+                            .strip_last_word(&YEAR_OR_MONTH_WORDS)
+                            .or(column.strip_last_word(&CALENDAR_WORDS))
+                            .is_some()
+                        || column.is_partition && state.iterate_directory_values(column).any(starts_with_date)
+                }
+                false => column.data_type == DataType::Date32 && column.is_named_in(&order.sort_columns),
+            };
+            // `day=5/` needs the other directories, unless its year and its month are known.
+            if days.ordinal_columns.is_empty() || own_columns.len() >= CALENDAR_COLUMN_COUNT {
+                let other_columns = columns.iter().filter(|column| !own_columns.contains(column));
+                days.delivery_columns.extend(other_columns.filter(may_have_delivery_days));
+            }
         }
+        days
     }
 
     /// Returns the partition column `candidate`, with the year and the month that it needs to name a day.

@@ -101,8 +101,7 @@ impl<'a> PendingDecisions<'a> {
                 (&*next, &self.unconfirmed_keys, &self.accepted_keys),
                 (&retired_state, &self.returned_keys, &self.accepted_returned_keys),
             ] {
-                let find_repetitions =
-                    |keys| state.find_repetitions(previous, keys, &row_rule, &statistics.next_scan_list);
+                let find_repetitions = |keys| state.find_repetitions(previous, keys, &days, &statistics.next_scan_list);
                 let (unconfirmed_files, keys) = find_repetitions(unconfirmed_keys)?;
                 files.extend(unconfirmed_files);
                 retired_keys.extend(keys);
@@ -288,7 +287,7 @@ impl TableState {
         &self,
         previous: &Self,
         keys: &HashSet<&str>,
-        rule: &OverlapRule<'_>,
+        days: &DayColumns<'_>,
         statistics: &FileStatistics,
     ) -> Result<(Vec<&DataFile>, Vec<String>)> {
         let files = self.iterate_listed_files().filter(|file| file.row_count > 0 && keys.contains(&*file.key));
@@ -312,7 +311,7 @@ impl TableState {
         let keys_of_equal_size: HashMap<_, _> = (retired_files.chain(previous.iterate_listed_files()))
             .filter_map(|file| Some((file.get_version(), keys_by_size.get(&(file.size, file.row_count))?)))
             .collect();
-        let other_files = statistics.select_files(other_keys.into_iter())?;
+        let (rule, other_files) = (OverlapRule::for_rows(days), statistics.select_files(other_keys.into_iter())?);
         for group in self.remembered_files.iter().filter(|group| !group.is_ignored) {
             let keys = group.files.iter().map(|file| file.key.as_str()).collect_vec();
             let mut compare_files = |rule: &OverlapRule<'_>, keys: &[&str], files: &ComparedFiles<'_>| {
@@ -321,7 +320,10 @@ impl TableState {
                 remembered_keys.extend(overlap.key_indices.into_iter().map(|index| keys[index].to_owned()));
                 Result::<()>::Ok(())
             };
-            compare_files(rule, &keys, &other_files)?;
+            compare_files(&rule, &keys, &other_files)?;
+            if let Some(rule) = OverlapRule::for_redeliveries(days, &group.ranges) {
+                compare_files(&rule, &keys, &other_files)?;
+            }
             // A copy has another ETag under SSE-KMS, or if it was uploaded in other parts.
             for file in &group.files {
                 if let Some(copy_keys) = keys_of_equal_size.get(&file.get_version())

@@ -230,18 +230,23 @@ impl TableState {
         Ok(inputs.map(plan_part).collect())
     }
 
-    /// Adds `part`, which may have been planned on an earlier state, and drops the parts whose sources it has. Returns
-    /// false and changes nothing if it is not valid, or has only some sources of another part.
-    pub(crate) fn add_part(&mut self, part: Part) -> Result<bool> {
-        let keys: HashSet<&str> = iterate_keys(&part.sources).collect();
-        let is_divided = |other: &Part| !iterate_keys(&other.sources).map(|key| keys.contains(key)).all_equal();
-        if self.parts.iter().any(is_divided)
-            || !part.is_valid(&index_by_key(&self.base_files), &self.interpret_columns()?)?
-        {
+    /// Adds `parts`, which may have been planned on an earlier state, and drops the parts whose sources they have. Returns
+    /// false and changes nothing if one is not valid, shares a source with another of them, or has only some of an old part.
+    pub(crate) fn add_parts(&mut self, parts: &[Part]) -> Result<bool> {
+        let (base_files, interpretation) = (index_by_key(&self.base_files), self.interpret_columns()?);
+        let mut part_indices = HashMap::new();
+        for (index, part) in parts.iter().enumerate() {
+            if iterate_keys(&part.sources).any(|key| part_indices.insert(key, index).is_some())
+                || !part.is_valid(&base_files, &interpretation)?
+            {
+                return Ok(false);
+            }
+        }
+        if self.parts.iter().any(|old| !iterate_keys(&old.sources).map(|key| part_indices.get(key)).all_equal()) {
             return Ok(false);
         }
-        self.parts.retain(|other| !keys.contains(other.sources[0].file.key.as_str()));
-        self.parts.push(part);
+        self.parts.retain(|old| !part_indices.contains_key(old.sources[0].file.key.as_str()));
+        self.parts.extend_from_slice(parts);
         Ok(true)
     }
 }

@@ -355,6 +355,26 @@ impl<'a> OverlapRule<'a> {
         Self { required_columns, ..Self::for_alternatives(days, candidates.clone()) }
     }
 
+    /// For files that may have the same rows although [`DayColumns::delivery_columns`] separate them. Returns `None` unless
+    /// the day column's range is known, since every later day would otherwise overlap.
+    pub fn for_redeliveries(days: &DayColumns<'a>, ranges: &[ColumnRange]) -> Option<Self> {
+        let day_column = *days.candidates.first().filter(|_| !days.delivery_columns.is_empty())?;
+        let mut required_columns = Self::for_rows(days).required_columns;
+        required_columns.retain(|column| !days.delivery_columns.contains(column));
+        if day_column.is_partition {
+            return Some(Self { required_columns, ..Self::default() });
+        }
+        find_range(ranges, day_column)?;
+        let alternative_columns = vec![day_column];
+        Some(Self {
+            required_columns,
+            alternative_columns,
+            is_declared: true,
+            is_unknown_disjoint: true,
+            ..Self::default()
+        })
+    }
+
     /// For files that may have only the same rows, which then overlap in every sort column too.
     pub fn for_deliveries(days: &DayColumns<'a>) -> Self {
         let mut rule = Self::for_rows(days);

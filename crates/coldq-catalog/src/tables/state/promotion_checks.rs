@@ -44,6 +44,12 @@ impl TableState {
         orders.unique().map(|order| (order, find_columns(order))).collect()
     }
 
+    /// See [`DayColumns::list_ambiguous_names`].
+    pub(crate) fn list_ambiguous_day_columns(&self, settings: &TableSettings) -> Option<Vec<String>> {
+        DayColumns::new(self, &self.columns, &self.get_order(settings), settings.day_column.as_deref())
+            .list_ambiguous_names()
+    }
+
     /// Returns the listed sources of the parts at `part_indices` that may be several deliveries of the same rows, without
     /// those in `accepted_names`.
     pub(crate) fn group_similar_sources(

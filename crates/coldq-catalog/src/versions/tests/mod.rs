@@ -3,3 +3,4 @@
 mod copied_catalogs;
 mod delayed_store;
 mod expiry_and_restore;
+mod fairness;

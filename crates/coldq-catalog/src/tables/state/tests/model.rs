@@ -347,7 +347,7 @@ impl Model {
     /// `part` may have been written before other commits.
     pub fn commit_part(&mut self, part: Part) -> bool {
         let mut state = self.state.clone();
-        let is_added = state.add_part(part).unwrap();
+        let is_added = state.add_parts(&[part]).unwrap();
         self.commit_state(state, &[]);
         is_added
     }
