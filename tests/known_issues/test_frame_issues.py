@@ -8,7 +8,7 @@ from harness.process import CommandError
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="the function has no form for rows in reverse order")
-@pytest.mark.parametrize("call", ["count(DISTINCT i % 5)"])
+@pytest.mark.parametrize("call", ["mad(i % 5)"])
 def test_frame_to_unbounded_following_beyond_memory_finishes(tmp_path, call):
     window = "ORDER BY i ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"
     sql = f"SELECT count(x) FROM (SELECT {call} OVER ({window}) AS x FROM range(3000000) r(i))"

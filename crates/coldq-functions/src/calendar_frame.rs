@@ -12,19 +12,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
-use datafusion::arrow::compute::{SortOptions, filter};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type, IntervalMonthDayNano, Schema};
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type, IntervalMonthDayNano};
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::functions_window::all_default_window_functions;
-use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
-use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, Expr, PartitionEvaluator, Signature, Volatility, WindowUDF, WindowUDFImpl,
-};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
+use datafusion::logical_expr::{Expr, PartitionEvaluator, Signature, Volatility, WindowUDF, WindowUDFImpl};
 
 use crate::aggregates::{get_aggregate, get_constant};
 use crate::kernels::calendar::{Zone, create_range_error};
 use crate::kernels::{add_calendar_interval, relabel_array};
+use crate::sliding_aggregate::{AggregateCall, SlidingAggregate};
 use crate::{create_excluding_aggregate, create_variable_nth_value};
 
 const TIME_INDEX: usize = 9;
@@ -79,14 +77,16 @@ impl WindowUDFImpl for CalendarFrame {
                 false,
                 get_flag(3)?,
             ))?),
-            None => Function::Aggregate(SlidingAggregate {
-                function: Arc::clone(get_aggregate(&name)?),
-                is_distinct: get_flag(2)?,
-                has_fixed_start: offsets[0].is_none(),
-                arguments: arguments.to_vec(),
-                fields: fields.to_vec(),
-                state: None,
-            }),
+            None => {
+                let call = AggregateCall {
+                    function: Arc::clone(get_aggregate(&name)?),
+                    is_distinct: get_flag(2)?,
+                    return_field: Arc::clone(&fields[0]),
+                    arguments: arguments[ARGUMENT_OFFSET..].to_vec(),
+                    fields: fields[ARGUMENT_OFFSET..].to_vec(),
+                };
+                Function::Aggregate(SlidingAggregate::new(call, offsets[0].is_none()))
+            }
         };
         Ok(Box::new(Evaluator {
             function,
@@ -211,71 +211,11 @@ impl PartitionEvaluator for Evaluator {
         match &mut self.function {
             Function::Window(evaluator) => evaluator.evaluate_ranges(&values[ARGUMENT_OFFSET..], &frames),
             Function::Aggregate(aggregate) => {
-                let values = &values[..self.argument_count];
+                let values = &values[FILTER_INDEX..self.argument_count];
                 let results =
-                    frames.into_iter().map(|frame| aggregate.evaluate_frame(values, frame, dropped_row_count));
+                    frames.into_iter().map(|frame| aggregate.move_frame(values, frame, dropped_row_count)?.evaluate());
                 itertools::process_results(results, |results| ScalarValue::iter_to_array(results))?
             }
         }
-    }
-}
-
-#[derive(Debug)]
-struct SlidingAggregate {
-    function: Arc<AggregateUDF>,
-    is_distinct: bool,
-    has_fixed_start: bool,
-    arguments: Vec<Arc<dyn PhysicalExpr>>,
-    fields: Vec<FieldRef>,
-    /// With the rows of the partition that it holds.
-    state: Option<(Box<dyn Accumulator>, Range<usize>)>,
-}
-
-impl SlidingAggregate {
-    fn create_accumulator(&self) -> Result<Box<dyn Accumulator>> {
-        let arguments = AccumulatorArgs {
-            return_field: Arc::clone(&self.fields[0]),
-            schema: &Schema::empty(),
-            ignore_nulls: false,
-            order_bys: &[],
-            is_reversed: false,
-            name: self.function.name(),
-            is_distinct: self.is_distinct,
-            exprs: &self.arguments[ARGUMENT_OFFSET..],
-            expr_fields: &self.fields[ARGUMENT_OFFSET..],
-        };
-        match self.has_fixed_start {
-            true => self.function.accumulator(arguments),
-            false => self.function.create_sliding_accumulator(arguments),
-        }
-    }
-
-    /// Starts again where a bound moves backward, which happens a few times a month at most.
-    fn evaluate_frame(
-        &mut self,
-        values: &[ArrayRef],
-        frame: Range<usize>,
-        dropped_row_count: usize,
-    ) -> Result<ScalarValue> {
-        let select_rows = |rows: Range<usize>| {
-            let slice = |array: &ArrayRef| array.slice(rows.start - dropped_row_count, rows.len());
-            let is_selected = slice(&values[FILTER_INDEX]);
-            let arguments =
-                values[ARGUMENT_OFFSET..].iter().map(|array| filter(&slice(array), is_selected.as_boolean()));
-            arguments.collect::<Result<Vec<_>, _>>()
-        };
-        let frame = frame.start + dropped_row_count..frame.end + dropped_row_count;
-        let state = self.state.take().filter(|(_, held)| held.contains(&frame.start) && held.end <= frame.end);
-        let (mut accumulator, held) = match state {
-            Some(state) => state,
-            None => (self.create_accumulator()?, frame.start..frame.start),
-        };
-        if held.end < frame.end {
-            accumulator.update_batch(&select_rows(held.end..frame.end)?)?;
-        }
-        if held.start < frame.start {
-            accumulator.retract_batch(&select_rows(held.start..frame.start)?)?;
-        }
-        self.state.insert((accumulator, frame)).0.evaluate()
     }
 }

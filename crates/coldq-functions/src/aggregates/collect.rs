@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray};
 use datafusion::arrow::compute::{SortOptions, concat};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int32Type, Int64Type};
-use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, ColumnarValue, EmitTo, GroupsAccumulator};
@@ -18,6 +18,7 @@ use super::value_lists::ValueLists;
 use super::{Definition, get_constant};
 use crate::kernels::evaluate_kernel;
 use crate::kernels::list::{deduplicate_elements, select_first_elements, sort_elements};
+use crate::kernels::sliding_quantiles::{SlidingQuantiles, create_sliding_quantiles};
 use crate::types::create_list_type;
 
 /// Lists are finished in pieces that fit the cache.
@@ -50,8 +51,16 @@ impl Definition for Collect {
 
     fn create_single(&self, call: &AccumulatorArgs, _is_sliding: bool) -> Result<Box<dyn Accumulator>> {
         let lists = array_agg_udaf().accumulator(describe_list_call(call))?;
-        Ok(Box::new(Collection { lists, finalizer: Finalizer::from_call(call)? }))
+        let collection = Box::new(Collection { lists, finalizer: Finalizer::from_call(call)? });
+        Ok(match create_sliding_quantiles(call.expr_fields[0].data_type(), &list_constants(call)?) {
+            Some(frame) => Box::new(QuantileAccumulator { collection: Some(collection), is_evaluated: false, frame }),
+            None => collection,
+        })
     }
+}
+
+fn list_constants(call: &AccumulatorArgs) -> Result<Vec<ScalarValue>> {
+    call.exprs[1..].iter().map(|argument| get_constant(argument).cloned()).collect()
 }
 
 /// Describes the call of DataFusion's `array_agg` that gathers the first argument.
@@ -76,8 +85,7 @@ struct Finalizer {
 
 impl Finalizer {
     fn from_call(call: &AccumulatorArgs) -> Result<Self> {
-        let constants = call.exprs[1..].iter().map(|argument| get_constant(argument).cloned());
-        match constants.collect::<Result<Vec<_>>>()?.as_slice() {
+        match list_constants(call)?.as_slice() {
             [is_keyed, is_distinct, kernel_name, parameters @ .., _] => Ok(Self {
                 is_keyed: bool::try_from(is_keyed.clone())?,
                 is_distinct: bool::try_from(is_distinct.clone())?,
@@ -198,5 +206,73 @@ impl Accumulator for Collection<Box<dyn Accumulator>> {
 
     fn size(&self) -> usize {
         self.lists.size()
+    }
+}
+
+/// Selects the first result from the collected values, in linear time. Only a window goes on after that, and the values then
+/// move to `frame`, which keeps them in order.
+#[derive(Debug)]
+struct QuantileAccumulator {
+    collection: Option<Box<Collection<Box<dyn Accumulator>>>>,
+    is_evaluated: bool,
+    frame: Box<dyn SlidingQuantiles>,
+}
+
+impl QuantileAccumulator {
+    /// Returns `None` if the values are in `frame`.
+    fn get_collection(&mut self) -> Result<Option<&mut Collection<Box<dyn Accumulator>>>> {
+        if let Some(mut collection) = self.collection.take_if(|_| self.is_evaluated) {
+            let lists = collection.lists.evaluate()?.to_array()?;
+            lists.as_list::<i32>().iter().flatten().try_for_each(|values| self.frame.insert_values(&values))?;
+        }
+        Ok(self.collection.as_deref_mut())
+    }
+
+    fn require_collection(&mut self) -> Result<&mut Collection<Box<dyn Accumulator>>> {
+        self.collection
+            .as_deref_mut()
+            .ok_or_else(|| internal_datafusion_err!("a sliding quantile has no partial state"))
+    }
+}
+
+impl Accumulator for QuantileAccumulator {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        match self.get_collection()? {
+            Some(collection) => collection.update_batch(values),
+            None => self.frame.insert_values(&values[0]),
+        }
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.require_collection()?.merge_batch(states)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        match self.get_collection()? {
+            Some(collection) => collection.retract_batch(values),
+            None => self.frame.remove_values(&values[0]),
+        }
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.require_collection()?.state()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let result = match self.get_collection()? {
+            Some(collection) => collection.evaluate(),
+            None => self.frame.compute_result(),
+        };
+        self.is_evaluated = true;
+        result
+    }
+
+    /// A window does not ask for the size, and estimates that of `frame` from its rows.
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.collection.as_ref().map_or(0, |collection| collection.size())
     }
 }

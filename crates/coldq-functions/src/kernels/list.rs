@@ -165,7 +165,7 @@ pub(super) fn create_comparator(left: &ArrayRef, right: &ArrayRef) -> Result<Dyn
 }
 
 /// Gives equal values one representation: 0.0 and -0.0, or 1 day and 24 hours.
-fn normalize_values(values: &ArrayRef) -> Result<ArrayRef> {
+pub(super) fn normalize_values(values: &ArrayRef) -> Result<ArrayRef> {
     if !has_interval(values.data_type()) {
         return Ok(normalize_floats(values));
     }

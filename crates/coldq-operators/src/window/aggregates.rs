@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
-use coldq_functions::kernels::sliding_quantiles::{QuantileFrame, compute_sliding_quantiles};
+use coldq_functions::kernels::sliding_quantiles::{QuantileFrame, SlidingQuantiles, create_sliding_quantiles};
 use coldq_functions::{AggregateId, CoMomentState, canonicalize_nan};
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, UInt32Array,
@@ -29,8 +29,6 @@ use crate::time_encoding::{EncodedTime, fits_in_i64};
 const MAX_SUMMED_VALUE: u128 = 10_u128.pow(28);
 /// Up to this mean length, aggregating a copy of each frame is faster than one call of an accumulator for each row.
 const MAX_COPIED_FRAME_LENGTH: usize = 128;
-/// Up to this length, keeping a frame's rows in a sorted array is faster than ranking all rows.
-const MAX_SORTED_FRAME_LENGTH: usize = 2048;
 /// The copies of frames are made in blocks that stay in the cache.
 const COPIED_BLOCK_ROW_COUNT: usize = 16 * 1024;
 
@@ -96,7 +94,12 @@ fn reduce_incrementally(
     };
     let result_type = aggregate.field().data_type().clone();
     Ok(Some(match (function, &result_type) {
-        (AggregateId::Collect, _) => return compute_quantiles(arguments, is_valid, frames, |_, rows| rows.into()),
+        (AggregateId::Collect, _) => {
+            let Some(mut quantiles) = parse_quantiles(&aggregate.expressions(), values.data_type()) else {
+                return Ok(None);
+            };
+            quantiles.compute_frame_results(values, &is_valid, &mut frames.iterate_ranges().map(QuantileFrame::from))?
+        }
         (AggregateId::Count, DataType::Int64) => Arc::new(Int64Array::from_iter_values(count_rows())),
         (AggregateId::Sum, DataType::Decimal128(..)) => {
             let Some(prefix_sums) = sum_prefixes_exactly(values, is_valid)? else { return Ok(None) };
@@ -144,17 +147,10 @@ fn find_least_rows(keys: &[i64], is_valid: impl Fn(usize) -> bool, prefers_last:
     build_indices(least_keys.into_iter().map(|key| order_row(key as u32)).collect())
 }
 
-fn compute_quantiles(
-    arguments: &[ArrayRef],
-    is_valid: impl Fn(usize) -> bool,
-    frames: &Frames,
-    describe_frame: impl Fn(usize, Range<usize>) -> QuantileFrame,
-) -> Result<Option<ArrayRef>> {
-    let has_short_frames = frames.iterate_ranges().all(|frame| frame.len() <= MAX_SORTED_FRAME_LENGTH);
-    let keys =
-        (has_short_frames && fits_in_i64(arguments[0].data_type())).then(|| encode_extreme_keys(&arguments[0], false));
-    let frames = frames.iterate_ranges().enumerate().map(|(row_index, rows)| describe_frame(row_index, rows));
-    compute_sliding_quantiles(arguments, is_valid, frames, keys.transpose()?.as_deref())
+/// `arguments` are those of a call of `collect` with values of `value_type`. Returns `None` unless it is a quantile.
+pub(super) fn parse_quantiles(arguments: &[Expression], value_type: &DataType) -> Option<Box<dyn SlidingQuantiles>> {
+    let constants = arguments[1..].iter().map(|argument| Some(argument.downcast_ref::<Literal>()?.value().clone()));
+    create_sliding_quantiles(value_type, &constants.collect::<Option<Vec<_>>>()?)
 }
 
 /// `window` is a call of `excluding_aggregate`. Returns `None` unless its aggregate is a quantile.
@@ -171,21 +167,26 @@ pub(super) fn compute_excluding_quantiles(
         [excludes_current_row, excludes_ties].map(|flag| flag.as_boolean().value(0));
     let is_collection = name.as_string_opt::<i32>().is_some_and(|name| name.value(0) == "collect");
     let Some(bounds) = frames.get_frames(window)?.filter(|_| is_collection) else { return Ok(None) };
+    let expressions = window.expressions();
+    let Some(mut quantiles) =
+        parse_quantiles(&expressions[expressions.len() - arguments.len()..], arguments[0].data_type())
+    else {
+        return Ok(None);
+    };
     let peer_starts = match excludes_ties {
         true => frames.get_peer_starts(window.order_by())?,
         false => BooleanBuffer::new_set(filter.len()),
     };
     let excluded_bounds = [false, true].map(|is_end| find_peer_bounds(&peer_starts, is_end));
-    let describe_frame = |row_index: usize, rows: Range<usize>| {
-        let [start, end] =
-            excluded_bounds.each_ref().map(|bounds| (bounds[row_index] as usize).clamp(rows.start, rows.end));
-        let restored_row = (!excludes_current_row && rows.contains(&row_index)).then_some(row_index);
-        QuantileFrame { rows, excluded_rows: start..end, restored_row }
+    let describe_frame = |(row_index, rows): (usize, Range<usize>)| {
+        let [start, end] = excluded_bounds.each_ref().map(|bounds| bounds[row_index] as usize);
+        QuantileFrame::exclude_rows(rows, start..end, (!excludes_current_row).then_some(row_index))
     };
     let (filter, nulls) =
         (filter.as_boolean(), NullBuffer::union(filter.nulls(), arguments[0].logical_nulls().as_ref()));
     let is_valid = |row_index| filter.value(row_index) && nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row_index));
-    compute_quantiles(arguments, is_valid, &bounds, describe_frame)
+    let mut frames = bounds.iterate_ranges().enumerate().map(describe_frame);
+    quantiles.compute_frame_results(&arguments[0], &is_valid, &mut frames).map(Some)
 }
 
 /// Returns keys of which the extreme value has the least. As in the accumulators, `-0.0` is less than `0.0`.

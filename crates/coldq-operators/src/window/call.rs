@@ -25,6 +25,15 @@ pub(super) fn find_function(window: &dyn Any) -> Option<&WindowUDFExpr> {
     function.downcast_ref::<WindowUDFExpr>().filter(|function| !function.is_reversed())
 }
 
+/// Returns the aggregate of `window` and its filter.
+pub(super) fn find_aggregate(window: &dyn Any) -> Option<(&AggregateFunctionExpr, Option<&Expression>)> {
+    if let Some(plain) = window.downcast_ref::<PlainAggregateWindowExpr>() {
+        return Some((plain.get_aggregate_expr(), plain.filter_expr()));
+    }
+    let sliding = window.downcast_ref::<SlidingAggregateWindowExpr>()?;
+    Some((sliding.get_aggregate_expr(), sliding.filter_expr()))
+}
+
 /// True for an aggregate over a frame that `EXCLUDE` divides.
 pub(super) fn has_exclusion(window: &dyn WindowExpr) -> bool {
     find_function(window.as_any()).is_some_and(|function| function.fun().name() == "excluding_aggregate")
@@ -66,11 +75,8 @@ impl<'a> WindowCall<'a> {
     /// Returns `None` for any other function.
     pub fn parse(window: &'a dyn WindowExpr) -> Option<Self> {
         let window = window.as_any();
-        if let Some(plain) = window.downcast_ref::<PlainAggregateWindowExpr>() {
-            return Self::parse_aggregate(plain.get_aggregate_expr(), plain.filter_expr());
-        }
-        if let Some(sliding) = window.downcast_ref::<SlidingAggregateWindowExpr>() {
-            return Self::parse_aggregate(sliding.get_aggregate_expr(), sliding.filter_expr());
+        if let Some((aggregate, filter)) = find_aggregate(window) {
+            return Self::parse_aggregate(aggregate, filter);
         }
         let function = find_function(window)?;
         let get_literal = |argument: &'a Expression| argument.downcast_ref::<Literal>().map(Literal::value);

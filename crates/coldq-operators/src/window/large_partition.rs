@@ -14,6 +14,7 @@ use datafusion::common::{ScalarValue, resources_datafusion_err, resources_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::window_state::{PartitionBatchState, WindowAggState};
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::window::{
     PartitionBatches, PartitionWindowAggStates, SlidingAggregateWindowExpr, WindowEvalContext,
@@ -22,6 +23,7 @@ use datafusion::physical_plan::WindowExpr;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
+use super::aggregates::parse_quantiles;
 use super::first_pass::FirstPass;
 use super::offset_past_nulls::OffsetPastNulls;
 use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
@@ -44,7 +46,7 @@ const STEP_SIZE_DIVISOR: usize = 16;
 const MAX_UNCHECKED_FRAME_BYTES: usize = 4 << 20;
 /// What a worker has for data besides one and a half times its pool.
 const FIXED_FREE_BYTES: usize = 48 << 20;
-/// The estimated state of a sliding exact sum or variance for each row of its frame.
+/// The estimated state of a sliding exact sum, variance or quantile for each row of its frame.
 const SLIDING_STATE_BYTES: usize = 24;
 /// The size of a string's view, which is assumed for any value without a fixed width.
 const VIEW_BYTES: usize = 16;
@@ -152,10 +154,17 @@ pub(super) fn has_kernel(window: &dyn WindowExpr) -> bool {
     match WindowCall::parse(window) {
         Some(WindowCall::Aggregate { aggregate, .. }) => match AggregateId::identify_function(aggregate.fun()) {
             Some(AggregateId::Min | AggregateId::Max) => fits_in_i64(aggregate.field().data_type()),
+            Some(AggregateId::Collect) => is_quantile(aggregate) && aggregate.field().data_type().is_primitive(),
             function => matches!(function, Some(AggregateId::Count | AggregateId::Sum | AggregateId::CoMoment)),
         },
         _ => true,
     }
+}
+
+pub(super) fn is_quantile(call: &AggregateFunctionExpr) -> bool {
+    // The type of the values does not decide this.
+    AggregateId::identify_function(call.fun()) == Some(AggregateId::Collect)
+        && parse_quantiles(&call.expressions(), &DataType::Null).is_some()
 }
 
 fn compute_whole_partition(node: &Plan, rows: RecordBatch) -> Result<RecordBatch> {
@@ -225,6 +234,7 @@ fn has_state_for_each_row(window: &dyn WindowExpr) -> bool {
     match function {
         // The state of a floating-point sum is smaller than `SLIDING_STATE_BYTES`.
         Some(AggregateId::Sum) => window.field().is_ok_and(|field| !field.data_type().is_floating()),
+        Some(AggregateId::Collect) => sliding.is_some_and(|sliding| is_quantile(sliding.get_aggregate_expr())),
         function => matches!(function, Some(AggregateId::CoMoment)),
     }
 }

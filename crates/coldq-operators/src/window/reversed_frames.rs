@@ -19,7 +19,8 @@ use datafusion::physical_plan::WindowExpr;
 use futures::TryStreamExt;
 use itertools::{Itertools, iproduct};
 
-use super::WindowCall;
+use super::call::find_aggregate;
+use super::large_partition::is_quantile;
 use crate::batches::concatenate_batches;
 
 /// The aggregates whose results do not depend on the order of a frame's rows, apart from rounding.
@@ -40,10 +41,11 @@ const COMMUTATIVE_AGGREGATES: [&str; 12] = [
 
 /// Returns a function with a running frame that has the results of `window` if the rows are reversed, if there is one.
 pub(super) fn reverse_window(window: &dyn WindowExpr, schema: &SchemaRef) -> Option<Arc<dyn WindowExpr>> {
-    let reversed = match WindowCall::parse(window) {
-        Some(WindowCall::Aggregate { aggregate, filter }) => {
-            let aggregate = match COMMUTATIVE_AGGREGATES.contains(&aggregate.fun().name()) {
+    let reversed = match find_aggregate(window.as_any()) {
+        Some((aggregate, filter)) if !aggregate.is_reversed() && aggregate.order_bys().is_empty() => {
+            let aggregate = match COMMUTATIVE_AGGREGATES.contains(&aggregate.fun().name()) || is_quantile(aggregate) {
                 true => aggregate.clone(),
+                false if aggregate.is_distinct() => return None,
                 false => reverse_selection(aggregate, schema)?,
             };
             let order_by: Vec<_> = window.order_by().iter().map(PhysicalSortExpr::reverse).collect();
