@@ -55,6 +55,11 @@ impl MemoryBudget {
         Self { reservation: MemoryConsumer::new(operator_name).register(context.memory_pool()), max_bytes }
     }
 
+    /// Shares the budget with operators that hold `byte_count` bytes for as long as this one runs.
+    pub fn deduct_bytes(self, byte_count: usize) -> Self {
+        Self { max_bytes: self.max_bytes.saturating_sub(byte_count), ..self }
+    }
+
     /// Reserves `byte_count` bytes in total, and returns false if they are not available.
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
         byte_count <= self.max_bytes && self.reservation.try_resize(byte_count).is_ok()
@@ -82,7 +87,16 @@ pub(crate) async fn buffer_input(
     extra_bytes_per_row: usize,
     context: &Arc<TaskContext>,
 ) -> Result<BufferedInput> {
-    let mut budget = MemoryBudget::new(input.name(), context);
+    buffer_input_within(input, extra_bytes_per_row, MemoryBudget::new(input.name(), context), context).await
+}
+
+/// Like [`buffer_input`], with the memory of `budget`.
+pub(crate) async fn buffer_input_within(
+    input: &Plan,
+    extra_bytes_per_row: usize,
+    mut budget: MemoryBudget,
+    context: &Arc<TaskContext>,
+) -> Result<BufferedInput> {
     let mut remaining_batches = input.execute(0, Arc::clone(context))?;
     let (mut batches, mut byte_count) = (Vec::new(), 0);
     while let Some(batch) = remaining_batches.try_next().await? {

@@ -69,6 +69,28 @@ impl EncodedTime for i64 {
     }
 }
 
+/// Encodes any decimal, and the types that `i64` encodes.
+impl EncodedTime for i128 {
+    fn encode_array(array: &ArrayRef, is_reversed: bool) -> Result<Vec<Self>> {
+        Ok(match array.as_primitive_opt::<Decimal128Type>() {
+            Some(decimals) => decimals.values().iter().map(|&value| value ^ -Self::from(is_reversed)).collect(),
+            None => i64::encode_array(array, is_reversed)?.into_iter().map(Self::from).collect(),
+        })
+    }
+
+    fn get_maximum() -> Self {
+        Self::MAX
+    }
+
+    fn get_predecessor(&self) -> Option<Self> {
+        self.checked_sub(1)
+    }
+
+    fn to_i64(&self) -> Option<i64> {
+        None
+    }
+}
+
 /// Returns integers that never decrease in the order of `array` under `options`, or `None` if `i64` does not encode its
 /// type. A NULL gets the least or the greatest integer.
 pub(crate) fn encode_sort_key(array: &ArrayRef, options: SortOptions) -> Result<Option<ScalarBuffer<i64>>> {

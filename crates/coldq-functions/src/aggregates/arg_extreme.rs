@@ -245,7 +245,13 @@ impl GroupedExtreme {
     fn retain_batch(&mut self, columns: Vec<ArrayRef>) -> Result<()> {
         self.retained_row_count += columns[KEY].len();
         for column in &columns {
-            self.retained_bytes += column.to_data().get_slice_memory_size()?;
+            // Views of a dictionary's strings share one buffer, but compacting or emitting them copies each.
+            let copied_bytes = match column.data_type() {
+                DataType::Utf8View => column.as_string_view().total_buffer_bytes_used(),
+                DataType::BinaryView => column.as_binary_view().total_buffer_bytes_used(),
+                _ => 0,
+            };
+            self.retained_bytes += column.to_data().get_slice_memory_size()?.max(copied_bytes);
         }
         self.batches.push(columns);
         Ok(())

@@ -8,82 +8,112 @@ use datafusion::error::Result;
 
 use super::BandSide;
 use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
-use crate::time_encoding::EncodedTime;
+use crate::time_encoding::{EncodedTime, WideTime};
 use crate::time_index::{TimeIndex, search_from};
 
 const BLOCK_BITS: usize = 5;
 
-/// The keys and closed intervals of a batch. A row that can match nothing has [`NULL_KEY_ID`].
-struct Intervals {
-    key_ids: Vec<u32>,
-    lower_bounds: Vec<i64>,
-    upper_bounds: Vec<i64>,
+/// The encoding of the ends of intervals.
+pub(super) trait EncodedBound: EncodedTime {
+    /// The peak bytes for each build row while the index is built.
+    const BYTES_PER_ROW: usize = 9 * size_of::<Self>();
+
+    /// Returns `None` if the sum is below every value. A sum above every value is the maximum.
+    fn add_offset(&self, offset: i64) -> Option<Self>;
 }
 
-impl Intervals {
+impl EncodedBound for i64 {
+    fn add_offset(&self, offset: i64) -> Option<Self> {
+        self.checked_add(offset).or((offset > 0).then_some(Self::MAX))
+    }
+}
+
+impl EncodedBound for i128 {
+    fn add_offset(&self, offset: i64) -> Option<Self> {
+        self.checked_add(offset.into()).or((offset > 0).then_some(Self::MAX))
+    }
+}
+
+impl EncodedBound for WideTime {
+    /// Includes six allocations of a short string.
+    const BYTES_PER_ROW: usize = 9 * size_of::<Self>() + 6 * 64;
+
+    fn add_offset(&self, offset: i64) -> Option<Self> {
+        assert_eq!(offset, -1, "strings have no difference, so their only offset is that of a strict inequality");
+        self.get_predecessor()
+    }
+}
+
+/// The keys and closed intervals of a batch. A row that can match nothing has [`NULL_KEY_ID`].
+struct Intervals<T> {
+    key_ids: Vec<u32>,
+    lower_bounds: Vec<T>,
+    upper_bounds: Vec<T>,
+}
+
+impl<T: EncodedBound> Intervals<T> {
     fn evaluate(side: &BandSide, batch: &RecordBatch, mut key_ids: Vec<u32>) -> Result<Self> {
         let mut evaluate_bound = |expression| {
             let array = evaluate_to_array(expression, batch)?;
             mask_null_rows(&mut key_ids, array.logical_nulls().as_ref());
-            i64::encode_array(&array, false)
+            T::encode_array(&array, false)
         };
         let (lower_bounds, mut upper_bounds) = (evaluate_bound(&side.lower_bound)?, evaluate_bound(&side.upper_bound)?);
         for (bound, key_id) in upper_bounds.iter_mut().zip(&mut key_ids).filter(|_| side.upper_offset != 0) {
-            match bound.checked_add(side.upper_offset) {
-                None if side.upper_offset < 0 => *key_id = NULL_KEY_ID,
-                sum => *bound = sum.unwrap_or(i64::MAX),
+            match bound.add_offset(side.upper_offset) {
+                Some(sum) => *bound = sum,
+                None => *key_id = NULL_KEY_ID,
             }
         }
         Ok(Self { key_ids, lower_bounds, upper_bounds })
     }
 }
 
-struct Entry {
-    lower_bound: i64,
-    upper_bound: i64,
+struct Entry<T> {
+    lower_bound: T,
+    upper_bound: T,
     /// The greatest upper bound of the key's entries up to this one.
-    running_upper_bound: i64,
+    running_upper_bound: T,
     row_index: u32,
 }
 
-pub(super) struct IntervalIndex {
+pub(super) struct IntervalIndex<T> {
     interner: KeyInterner,
-    entries: Vec<Entry>,
+    entries: Vec<Entry<T>>,
     /// Level `i` has the greatest upper bound in each block of `2^(BLOCK_BITS * (i + 1))` entries.
-    block_maximums: Vec<Vec<i64>>,
+    block_maximums: Vec<Vec<T>>,
     key_offsets: Vec<u32>,
     /// For each key, the candidates of its previous probe row, relative to the key's first entry.
     hints: Vec<(u32, u32)>,
 }
 
 /// The candidates of a probe batch that have not been emitted.
-pub(super) struct Candidates {
+pub(super) struct Candidates<T> {
     /// A probe row, its lower bound and its entries, for each row that has any. The next row is last.
-    rows: Vec<(u32, i64, Range<u32>)>,
+    rows: Vec<(u32, T, Range<u32>)>,
 }
 
-impl IntervalIndex {
-    /// The peak bytes for each build row while the index is built.
-    pub const BYTES_PER_ROW: usize = 72;
-
+impl<T: EncodedBound> IntervalIndex<T> {
     pub fn try_new(side: &BandSide, rows: &RecordBatch) -> Result<Self> {
         let mut interner = KeyInterner::try_new(&side.keys, rows.schema_ref())?;
-        let intervals = Intervals::evaluate(side, rows, interner.intern_keys(&side.keys, rows)?)?;
+        let intervals = Intervals::<T>::evaluate(side, rows, interner.intern_keys(&side.keys, rows)?)?;
         let index = TimeIndex::new(&intervals.key_ids, &intervals.lower_bounds, interner.get_key_count());
         let mut entries = Vec::with_capacity(index.entries.len());
         for key_entries in index.iterate_keys() {
-            let mut running_upper_bound = i64::MIN;
-            entries.extend(key_entries.iter().map(|&(lower_bound, row_index)| {
-                let upper_bound = intervals.upper_bounds[row_index as usize];
-                running_upper_bound = running_upper_bound.max(upper_bound);
+            let mut running_upper_bound = None;
+            entries.extend(key_entries.iter().map(|&(ref lower_bound, row_index)| {
+                let upper_bound = &intervals.upper_bounds[row_index as usize];
+                let maximum = running_upper_bound.map_or(upper_bound, |bound| upper_bound.max(bound));
+                running_upper_bound = Some(maximum);
+                let [lower_bound, upper_bound, running_upper_bound] = [lower_bound, upper_bound, maximum].map(T::clone);
                 Entry { lower_bound, upper_bound, running_upper_bound, row_index }
             }));
         }
-        let find_maximum = |block: &[Entry]| block.iter().map(|entry| entry.upper_bound).max();
-        let first_level: Vec<i64> = entries.chunks(1 << BLOCK_BITS).filter_map(find_maximum).collect();
-        let merge_blocks = |level: &Vec<i64>| {
+        let find_maximum = |block: &[Entry<T>]| block.iter().map(|entry| &entry.upper_bound).max().cloned();
+        let first_level: Vec<T> = entries.chunks(1 << BLOCK_BITS).filter_map(find_maximum).collect();
+        let merge_blocks = |level: &Vec<T>| {
             (level.len() > 1)
-                .then(|| level.chunks(1 << BLOCK_BITS).filter_map(|block| block.iter().max().copied()).collect())
+                .then(|| level.chunks(1 << BLOCK_BITS).filter_map(|block| block.iter().max().cloned()).collect())
         };
         let block_maximums = std::iter::successors(Some(first_level), merge_blocks).collect();
         Ok(Self {
@@ -95,14 +125,15 @@ impl IntervalIndex {
         })
     }
 
-    pub fn find_candidates(&mut self, side: &BandSide, batch: &RecordBatch) -> Result<Candidates> {
-        let intervals = Intervals::evaluate(side, batch, self.interner.find_keys(&side.keys, batch)?)?;
+    pub fn find_candidates(&mut self, side: &BandSide, batch: &RecordBatch) -> Result<Candidates<T>> {
+        let intervals = Intervals::<T>::evaluate(side, batch, self.interner.find_keys(&side.keys, batch)?)?;
         let mut rows = Vec::new();
         for (row_index, &key_id) in intervals.key_ids.iter().enumerate() {
             let Some(hint) = self.hints.get_mut(key_id as usize) else { continue };
             let offset = self.key_offsets[key_id as usize];
             let entries = &self.entries[offset as usize..self.key_offsets[key_id as usize + 1] as usize];
-            let (lower_bound, upper_bound) = (intervals.lower_bounds[row_index], intervals.upper_bounds[row_index]);
+            let (lower_bound, upper_bound) =
+                (intervals.lower_bounds[row_index].clone(), intervals.upper_bounds[row_index].clone());
             hint.0 = search_from(entries, hint.0 as usize, |entry| entry.running_upper_bound < lower_bound) as u32;
             hint.1 = search_from(entries, hint.1 as usize, |entry| entry.lower_bound <= upper_bound) as u32;
             if hint.0 < hint.1 {
@@ -115,14 +146,14 @@ impl IntervalIndex {
 
     /// Removes candidates until about `pair_limit` of them overlap, and returns the build and probe rows of those.
     /// Returns `None` if there are no candidates.
-    pub fn take_pairs(&self, candidates: &mut Candidates, pair_limit: usize) -> Option<(Vec<u32>, Vec<u32>)> {
+    pub fn take_pairs(&self, candidates: &mut Candidates<T>, pair_limit: usize) -> Option<(Vec<u32>, Vec<u32>)> {
         candidates.rows.last()?;
         let [mut build_indices, mut probe_indices] =
             [(); 2].map(|()| Vec::with_capacity(pair_limit + (1 << BLOCK_BITS)));
         while let Some((row_index, lower_bound, range)) = candidates.rows.last_mut() {
             let start = range.start as usize;
             let is_excluded =
-                |&(level, maximums): &(usize, &Vec<i64>)| maximums[start >> (BLOCK_BITS * level)] < *lower_bound;
+                |&(level, maximums): &(usize, &Vec<T>)| maximums[start >> (BLOCK_BITS * level)] < *lower_bound;
             let excluded_level_count = (1..).zip(&self.block_maximums).take_while(is_excluded).count();
             let end =
                 (start + 1).next_multiple_of(1 << (BLOCK_BITS * excluded_level_count.max(1))).min(range.end as usize);

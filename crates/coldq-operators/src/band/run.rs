@@ -15,11 +15,12 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use super::BandJoin;
-use super::index::{Candidates, IntervalIndex};
+use super::index::{Candidates, EncodedBound, IntervalIndex};
 use super::operator::{ColumnSource, Columns, RowOutput};
 use crate::batch_buffer::BatchBuffer;
-use crate::get_slice_memory_size;
 use crate::spill::MemoryBudget;
+use crate::time_encoding::WideTime;
+use crate::{fits_in_i64, get_slice_memory_size};
 
 /// Rows of one side, and which of them have a match so far.
 struct SideRows {
@@ -35,7 +36,17 @@ impl SideRows {
 }
 
 pub(super) fn run_join(join: BandJoin, children: &[Plan], context: Arc<TaskContext>) -> Result<BatchStream> {
-    let run = Run {
+    let (side, schema) = (&join.sides[0], children[0].schema());
+    let bound_types = [side.lower_bound.data_type(&schema)?, side.upper_bound.data_type(&schema)?];
+    match &bound_types {
+        _ if bound_types.iter().all(fits_in_i64) => start_run::<i64>(join, children, context),
+        [data_type, _] if data_type.is_string() => start_run::<WideTime>(join, children, context),
+        _ => start_run::<i128>(join, children, context),
+    }
+}
+
+fn start_run<T: EncodedBound>(join: BandJoin, children: &[Plan], context: Arc<TaskContext>) -> Result<BatchStream> {
+    let run = Run::<T> {
         build_batches: Some(children[join.build_side].execute(0, Arc::clone(&context))?),
         probe_plan: Arc::clone(&children[1 - join.build_side]),
         probe_rows: None,
@@ -49,7 +60,7 @@ pub(super) fn run_join(join: BandJoin, children: &[Plan], context: Arc<TaskConte
     Ok(futures::stream::try_unfold(run, Run::produce_batch).boxed())
 }
 
-struct Run {
+struct Run<T> {
     join: Arc<BandJoin>,
     /// `None` from the last pass on.
     build_batches: Option<SendableRecordBatchStream>,
@@ -58,32 +69,32 @@ struct Run {
     probe_rows: Option<BatchBuffer>,
     /// For each probe batch, in the order in which they come next, its rows with a match in an earlier pass.
     earlier_matches: VecDeque<Vec<bool>>,
-    pass: Option<Pass>,
+    pass: Option<Pass<T>>,
     budget: MemoryBudget,
     context: Arc<TaskContext>,
 }
 
 /// The join of one chunk of the build side.
-struct Pass {
+struct Pass<T> {
     join: Arc<BandJoin>,
     is_first: bool,
-    index: IntervalIndex,
+    index: IntervalIndex<T>,
     build: SideRows,
     /// `None` after its end.
     probe_batches: Option<BatchStream>,
-    probe: Option<(SideRows, Candidates)>,
+    probe: Option<(SideRows, Candidates<T>)>,
     /// The build rows before this one have been emitted, if the join preserves them.
     next_build_row: usize,
 }
 
-impl Run {
-    async fn start_pass(&mut self) -> Result<Option<Pass>> {
+impl<T: EncodedBound> Run<T> {
+    async fn start_pass(&mut self) -> Result<Option<Pass<T>>> {
         let Some(mut build_batches) = self.build_batches.take() else { return Ok(None) };
         let (schema, mut batches, mut byte_count) = (build_batches.schema(), Vec::new(), 0);
         while let Some(batch) = build_batches.try_next().await? {
             // The concatenated copy and the temporary arrays of the index do not exist at the same time.
             let row_bytes = get_slice_memory_size(&batch)?;
-            byte_count += row_bytes + row_bytes.max(batch.num_rows() * IntervalIndex::BYTES_PER_ROW);
+            byte_count += row_bytes + row_bytes.max(batch.num_rows() * T::BYTES_PER_ROW);
             batches.push(batch);
             if !self.budget.try_resize(byte_count) {
                 self.build_batches = Some(build_batches);
@@ -159,7 +170,7 @@ impl Run {
     }
 }
 
-impl Pass {
+impl<T> Pass<T> {
     fn join_pairs(&mut self, probe: &mut SideRows, pairs: (Vec<u32>, Vec<u32>)) -> Result<Option<RecordBatch>> {
         let (mut build_indices, mut probe_indices) = (UInt32Array::from(pairs.0), UInt32Array::from(pairs.1));
         if let Some((predicate, columns)) = &self.join.filter {

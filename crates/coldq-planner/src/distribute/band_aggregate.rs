@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Overlapping cells | the bands are much shorter than a cell | nothing, if each group has one band |
 //! | Cells and summaries | the bands are longer, or vary | up to four rows for each band that leaves its cell |
-//! | That of the join | an input is small, or the larger one is no table in a useful order | the join's inputs |
+//! | That of the join | an input is small, the larger one is no table in a useful order, or the right one has intervals | the join's inputs |
 
 use std::sync::Arc;
 
@@ -118,6 +118,10 @@ impl Distributor {
             let [left, right] = band.get_inputs(&band.join).map(|input| self.estimator.estimate_row_count(&input));
             choices.push(([left?, right?], band));
         }
+        // Cells need a right time.
+        if choices.iter().any(|(_, band)| band.specification.right_bounds.is_none()) {
+            choices.retain(|(_, band)| band.specification.right_bounds.is_none());
+        }
         let Some((row_counts, band)) = choices.into_iter().min_by(|left, right| left.0[0].total_cmp(&right.0[0]))
         else {
             return Ok(None);
@@ -176,6 +180,9 @@ impl Distributor {
     fn aggregate_bands_in_cells(&mut self, aggregation: &Aggregation<'_>, seconds: f64) -> Result<Option<States>> {
         let Aggregation { inputs, row_counts, band, .. } = aggregation;
         let (specification, large_side) = (&band.specification, usize::from(row_counts[0] <= row_counts[1]));
+        if specification.right_bounds.is_some() {
+            return Ok(None);
+        }
         let byte_counts = [0, 1].map(|side| row_counts[side] * estimate_row_bytes(&inputs[side].schema()));
         let is_broadcast_cheap = (large_side == 0 || !specification.pads_unmatched_rows)
             && byte_counts[1 - large_side] <= MIN_CELL_JOIN_BYTES.min(byte_counts[large_side] / 20.0);

@@ -3,6 +3,9 @@
 //! The ends of a key's bands divide its time axis into slots. Each right row is added to the state of its one slot, and
 //! a band's state merges a range of slots. The operator emits left rows with partial states, which an aggregate finishes.
 //!
+//! If instead a right row has an interval and a left row one time, the right row is added to the range of slots that start in
+//! its interval, and the left row reads the one slot of its time.
+//!
 //! Thresholds divide a band into segments, and the operator emits the left row once for each segment that has rows.
 //!
 //! A band may be longer than a cell. Invariant: the emitted states of a left row cover each of its matches once. The cell
@@ -13,6 +16,7 @@
 
 mod bounds;
 mod cell_outputs;
+mod interval_tree;
 mod operator;
 mod periods;
 mod probe;

@@ -49,6 +49,9 @@ pub struct BandSpecification {
     pub right_schema: SchemaRef,
     pub right_keys: Vec<Expression>,
     pub right_time: Expression,
+    /// The left times that a right row matches, if it has an interval instead of `right_time`. Both of `bounds` are then the
+    /// left time, there are no thresholds, and the mode is [`BandMode::Complete`].
+    pub right_bounds: Option<BandBounds>,
     pub calls: Vec<BandCall>,
     /// True if a left row without a match gets the states of one right row of NULLs, as in a left join.
     pub pads_unmatched_rows: bool,
@@ -61,6 +64,13 @@ impl BandSpecification {
         Ok(fields
             .map(|(index, field)| Field::new(format!("band_state#{index}"), field.data_type().clone(), true))
             .collect())
+    }
+
+    /// True if a state holds a string or a nested value, whose size no type bounds.
+    pub fn has_variable_states(&self) -> Result<bool> {
+        let is_fixed =
+            |data_type: &DataType| data_type.is_primitive() || matches!(data_type, DataType::Boolean | DataType::Null);
+        Ok(!self.list_state_fields()?.iter().all(|field| is_fixed(field.data_type())))
     }
 
     /// Returns the schema of the node's output: the left columns, a flag for each threshold, and then the states.
@@ -122,6 +132,7 @@ struct AggregateRecord {
     right_schema: Vec<u8>,
     right_keys: EncodedExpressions,
     right_time: Vec<u8>,
+    right_bounds: Option<Vec<u8>>,
     /// The name, the arguments and the filter.
     calls: Vec<(String, EncodedExpressions, EncodedExpressions)>,
     /// Each call's, if it has one.
@@ -146,10 +157,11 @@ impl Operator for BandAggregate {
             BandMode::Cell(_) => "cell",
             BandMode::Summaries => "summaries",
         };
-        let BandSpecification { left_keys, bounds: BandBounds([lower, upper]), right_time, calls, .. } =
-            &*self.specification;
+        let BandSpecification { left_keys, bounds, right_time, right_bounds, calls, .. } = &*self.specification;
+        let (time, BandBounds([lower, upper])) =
+            right_bounds.as_ref().map_or((right_time, bounds), |intervals| (&bounds.0[0].value, intervals));
         let (keys, calls) = (left_keys.iter().format(", "), calls.iter().map(|call| call.function.name()).format(", "));
-        format!("mode={mode}, keys=[{keys}], {right_time} from {} to {}, calls=[{calls}]", lower.value, upper.value)
+        format!("mode={mode}, keys=[{keys}], {time} from {} to {}, calls=[{calls}]", lower.value, upper.value)
     }
 
     fn execute(&self, children: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
@@ -178,6 +190,11 @@ impl Operator for BandAggregate {
             right_schema: context.encode_schema(&specification.right_schema)?,
             right_keys: context.encode_expressions(&specification.right_keys)?,
             right_time: context.encode_expression(&specification.right_time)?,
+            right_bounds: specification
+                .right_bounds
+                .as_ref()
+                .map(|bounds| bounds.encode_bounds(context))
+                .transpose()?,
             calls: specification.calls.iter().map(encode_call).try_collect()?,
             pads_unmatched_rows: specification.pads_unmatched_rows,
             mode: match &self.mode {
@@ -205,6 +222,10 @@ impl Operator for BandAggregate {
             bounds: BandBounds::decode_bounds(&record.bounds, &left_schema, context)?,
             right_keys: context.decode_expressions(&record.right_keys, &right_schema)?,
             right_time: context.decode_expression(&record.right_time, &right_schema)?,
+            right_bounds: record
+                .right_bounds
+                .map(|bytes| BandBounds::decode_bounds(&bytes, &right_schema, context))
+                .transpose()?,
             calls: record.calls.iter().map(decode_call).try_collect()?,
             pads_unmatched_rows: record.pads_unmatched_rows,
             right_schema,

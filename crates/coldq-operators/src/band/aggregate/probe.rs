@@ -15,8 +15,8 @@ use itertools::{Itertools, izip};
 
 use super::bounds::Bands;
 use super::cell_outputs::DEFERRED_COLUMN_COUNT;
-use super::slots::{PADDING_SLOTS, Slots};
-use super::state_tree::StateTree;
+use super::slots::{PADDING_SLOTS, Slots, list_functions};
+use super::state_tree::{StateTree, States};
 use super::{BandAggregate, BandCells, BandMode, CellOutput};
 
 pub(super) type OutputBatch = (CellOutput, RecordBatch);
@@ -45,31 +45,63 @@ pub(super) struct Prober {
     tree: StateTree,
     /// Entry `i` counts the slots before `i` that have rows.
     filled_counts: Vec<u32>,
+    /// The same for the rows of earlier rounds.
+    earlier_counts: Vec<u32>,
+    /// False if more right rows follow, so that no left row is known to be unmatched.
+    is_last_round: bool,
     hints: Vec<[u32; 2]>,
 }
 
+fn count_filled_slots(has_rows: &[bool]) -> Vec<u32> {
+    let mut filled_count = 0;
+    let count_slot = |&has_rows: &bool| {
+        filled_count += u32::from(has_rows);
+        filled_count
+    };
+    [0].into_iter().chain(has_rows.iter().map(count_slot)).collect()
+}
+
 impl Prober {
-    pub fn new(operator: &BandAggregate, (slots, tree): (Slots, StateTree)) -> Self {
-        let mut filled_count = 0;
-        let count_slot = |&has_rows: &bool| {
-            filled_count += u32::from(has_rows);
-            filled_count
-        };
-        let filled_counts = [0].into_iter().chain(slots.has_rows.iter().map(count_slot)).collect();
+    pub fn new(operator: &BandAggregate, slots: Slots, states: States, is_last_round: bool) -> Self {
         Self {
             operator: operator.clone(),
             hints: vec![[0; 2]; slots.interner.get_key_count()],
+            tree: StateTree::new(list_functions(operator), states, slots.has_rows.len()),
+            filled_counts: count_filled_slots(&slots.has_rows),
+            earlier_counts: count_filled_slots(&slots.has_earlier_rows),
+            is_last_round,
             slots,
-            tree,
-            filled_counts,
         }
+    }
+
+    pub fn into_slots(self) -> Slots {
+        self.slots
     }
 
     /// Returns the slots of a band, unless they have no rows.
     #[inline]
     fn find_matches(&mut self, key_id: u32, band: [i64; 2]) -> Option<Range<u32>> {
-        let slots = self.slots.find_slots(key_id, band, &mut self.hints);
+        let slots = match self.operator.specification.right_bounds {
+            None => self.slots.find_slots(key_id, band, &mut self.hints),
+            Some(_) => self.slots.find_enclosing_slot(key_id, band, &mut self.hints),
+        };
         (self.filled_counts[slots.start as usize] < self.filled_counts[slots.end as usize]).then_some(slots)
+    }
+
+    /// Takes a band without a match in this round. Returns [`PADDING_SLOTS`] if no round has one, and the join pads rows.
+    fn find_padding(&mut self, key_id: u32, band: [i64; 2]) -> Option<Range<u32>> {
+        let mut is_padded = self.operator.specification.pads_unmatched_rows && self.is_last_round;
+        if is_padded && !self.slots.has_earlier_rows.is_empty() {
+            let slots = self.slots.find_slots(key_id, band, &mut self.hints);
+            // The slots of a key that is new in this round have no entry.
+            let count_before = |slot: u32| self.earlier_counts.get(slot as usize).or(self.earlier_counts.last());
+            is_padded = count_before(slots.start) == count_before(slots.end);
+        }
+        is_padded.then_some(PADDING_SLOTS)
+    }
+
+    fn find_matches_or_padding(&mut self, key_id: u32, band: [i64; 2]) -> Option<Range<u32>> {
+        self.find_matches(key_id, band).or_else(|| self.find_padding(key_id, band))
     }
 
     pub fn probe_batch(&mut self, rows: &RecordBatch) -> Result<Vec<OutputBatch>> {
@@ -81,9 +113,8 @@ impl Prober {
                 selection = self.select_segments(rows, &key_ids, &bands)?
             }
             BandMode::Complete => {
-                let padding = specification.pads_unmatched_rows.then_some(PADDING_SLOTS);
                 for (row_index, key_id, band) in izip!(0.., key_ids, bands.ends) {
-                    selection.add_row(row_index, self.find_matches(key_id, band).or(padding.clone()));
+                    selection.add_row(row_index, self.find_matches_or_padding(key_id, band));
                 }
             }
             BandMode::Cell(cells) => return self.probe_cell(cells, rows, &key_ids, &bands),
@@ -95,7 +126,8 @@ impl Prober {
                 for (row_index, key_id, band, &first, &last, is_unmatched) in
                     izip!(0.., key_ids, bands.ends, firsts, lasts, flags.as_boolean().values())
                 {
-                    let is_padded = is_unmatched && self.find_matches(key_id, [first, band[1]]).is_none();
+                    let is_padded =
+                        is_unmatched && self.find_matches_or_padding(key_id, [first, band[1]]) == Some(PADDING_SLOTS);
                     let slots = if is_padded { Some(PADDING_SLOTS) } else { self.find_matches(key_id, [first, last]) };
                     selection.add_row(row_index, slots);
                 }
@@ -121,7 +153,7 @@ impl Prober {
                 first_times.extend(slots.is_some().then_some(Some(first)));
                 selection.add_row(row_index, slots);
             }
-            if specification.pads_unmatched_rows && first_times.len() == earlier_count {
+            if first_times.len() == earlier_count && self.find_padding(key_id, [band_first, band_last]).is_some() {
                 first_times.push(None);
                 selection.add_row(row_index, Some(PADDING_SLOTS));
             }
@@ -142,19 +174,17 @@ impl Prober {
         key_ids: &[u32],
         bands: &Bands,
     ) -> Result<Vec<OutputBatch>> {
-        let (cell_index, pads_rows) = (self.operator.cell_index, self.operator.specification.pads_unmatched_rows);
+        let cell_index = self.operator.cell_index;
         let (mut inner, mut crossing, mut deferred) = (Selection::default(), Selection::default(), Vec::new());
         for (row_index, &key_id, &band, [first, last]) in
             izip!(0.., key_ids, &bands.ends, cells.locate_bands(rows, bands)?)
         {
             match (first.cell_index == cell_index, last.cell_index == cell_index) {
-                (true, true) => {
-                    inner.add_row(row_index, self.find_matches(key_id, band).or(pads_rows.then_some(PADDING_SLOTS)))
-                }
+                (true, true) => inner.add_row(row_index, self.find_matches_or_padding(key_id, band)),
                 (true, false) => {
                     let slots = self.find_matches(key_id, band);
-                    let is_unmatched = pads_rows && slots.is_none();
-                    if is_unmatched || first.last + 1 < last.first {
+                    let is_unmatched = slots.is_none() && self.find_padding(key_id, band).is_some();
+                    if is_unmatched || (self.is_last_round && first.last + 1 < last.first) {
                         deferred.push((row_index, first.last + 1, last.first - 1, is_unmatched));
                     }
                     crossing.add_row(row_index, slots);
@@ -216,8 +246,8 @@ impl Prober {
         Ok((output, RecordBatch::try_new_with_options(schema, columns, &options)?))
     }
 
-    pub fn take_summaries(&mut self) -> Result<Option<OutputBatch>> {
-        let (key_ids, keys): (Vec<_>, Vec<_>) = std::mem::take(&mut self.slots.summary_keys).into_iter().unzip();
+    pub fn compute_summaries(&mut self) -> Result<Option<OutputBatch>> {
+        let (key_ids, keys): (Vec<_>, Vec<_>) = self.slots.summary_keys.iter().cloned().unzip();
         let (key_ids, Some(key_count)) = (key_ids.concat(), keys.first().map(Vec::len)) else { return Ok(None) };
         let concatenate_key =
             |index: usize| concat(&keys.iter().map(|columns| &*columns[index]).collect::<Vec<&dyn Array>>());

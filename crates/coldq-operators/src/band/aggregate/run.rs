@@ -2,9 +2,12 @@
 //!
 //! | Inputs | Slots start at | Memory holds |
 //! |---|---|---|
-//! | The right one is the smaller, and fits | each right time | the right rows |
+//! | The right one is the smaller, and fits | each right time, or the ends of each right interval | the right rows |
 //! | The left one fits | the ends of the bands | the left rows |
 //! | Otherwise | the same | one chunk of left rows for each pass over the buffered right rows |
+//!
+//! The size of a string's state is known only once it exists. A pass with such states has several rounds: whenever they fill
+//! their share of memory, it emits them as partial states, and continues with empty slots.
 
 use std::sync::Arc;
 
@@ -13,15 +16,17 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryReservation;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::cell_outputs::DEFERRED_COLUMN_COUNT;
 use super::probe::{OutputBatch, Prober};
 use super::slots::{SlotAccumulator, Slots};
+use super::state_tree::States;
 use super::{BandAggregate, BandMode};
 use crate::batch_buffer::BatchBuffer;
-use crate::batches::compact_batch;
+use crate::batches::{compact_batch, split_into_batches};
 use crate::get_slice_memory_size;
 use crate::key_interner::KeyInterner;
 use crate::spill::{MemoryBudget, get_memory_share};
@@ -31,6 +36,11 @@ use crate::time_encoding::EncodedTime;
 const BYTES_PER_SLOT: usize = 40;
 /// A state column has about 16 bytes in the slot, and as many in the upper levels of the tree.
 const BYTES_PER_STATE_COLUMN: usize = 32;
+
+/// The share of the pool for the strings in the states of one round, with their copies in the tree.
+const VARIABLE_STATE_MEMORY_DIVISOR: usize = 4;
+/// The approximate limit for the states of one output batch.
+const MAX_OUTPUT_STATE_BYTES: usize = 2 << 20;
 
 type OutputStream = BoxStream<'static, Result<OutputBatch>>;
 
@@ -78,7 +88,43 @@ struct Run {
     right: Input,
     /// Set after the first of several passes.
     right_rows: Option<BatchBuffer>,
+    /// The memory for the strings in the states, or 0 if all states have a fixed size.
+    variable_state_bytes: usize,
     context: Arc<TaskContext>,
+}
+
+/// The aggregation of one chunk of left rows.
+struct Pass {
+    /// Empty if the left rows are streamed.
+    left_batches: Vec<RecordBatch>,
+    /// `None` after their end.
+    right_batches: Option<BatchStream>,
+    /// The right rows so far, if a later pass needs them.
+    right_copy: Option<BatchBuffer>,
+    has_summaries: bool,
+    /// The estimated memory, apart from the strings in the states.
+    byte_count: usize,
+    reservation: MemoryReservation,
+}
+
+/// The states of some right rows, and the left rows that have not read them.
+struct Round {
+    pass: Pass,
+    prober: Prober,
+    left_batches: BatchStream,
+}
+
+/// Returns how many left rows have output states of about [`MAX_OUTPUT_STATE_BYTES`].
+fn choose_probe_batch_size(slots: &Slots, states: &States) -> Result<usize> {
+    let columns = states.iter().flatten().filter(|column| !column.data_type().is_primitive());
+    let mut byte_count = 0;
+    for column in columns {
+        let rows = RecordBatch::try_from_iter([("state", Arc::clone(column))])?;
+        // A slot without rows has only a view.
+        byte_count += get_slice_memory_size(&rows)?.saturating_sub(size_of::<u128>() * column.len());
+    }
+    let filled_count = slots.has_rows.iter().filter(|&&has_rows| has_rows).count();
+    Ok(MAX_OUTPUT_STATE_BYTES.div_ceil(1 + byte_count / filled_count.max(1)))
 }
 
 pub(super) fn aggregate_bands(
@@ -93,71 +139,133 @@ pub(super) fn aggregate_bands(
         Input { schema, batches: Vec::new(), remaining_batches, byte_count: 0, slot_bytes_per_row }
     };
     children.iter().try_for_each(|child| crate::early_scans::start_scans(child, &context))?;
-    let slots_per_left_row = 2 + operator.specification.thresholds.len();
-    let (left, right) =
-        (create_input(&children[0], slots_per_left_row * slot_bytes), create_input(&children[1], slot_bytes));
-    let run = Run { operator: operator.clone(), left, right, right_rows: None, context };
-    let passes = stream::try_unfold(Some(run), |run| async move {
-        let Some(mut run) = run else { return Ok(None) };
-        let batches = run.run_pass().await?;
-        Result::<_>::Ok(Some((batches, (!run.left.is_complete()).then_some(run))))
+    // The nodes of an interval tree count as further slots.
+    let [slots_per_left_row, slots_per_right_row] = if operator.specification.right_bounds.is_some() {
+        [2, 4]
+    } else {
+        [2 + operator.specification.thresholds.len(), 1]
+    };
+    let left = create_input(&children[0], slots_per_left_row * slot_bytes);
+    let right = create_input(&children[1], slots_per_right_row * slot_bytes);
+    let variable_state_bytes = match operator.specification.has_variable_states()? {
+        true => get_memory_share(&context, VARIABLE_STATE_MEMORY_DIVISOR),
+        false => 0,
+    };
+    let run = Run { operator: operator.clone(), left, right, right_rows: None, variable_state_bytes, context };
+    let outputs = stream::try_unfold((run, None), |(mut run, round)| async move {
+        let step = run.run_step(round).await?;
+        Result::<_>::Ok(step.map(|(batches, round)| (stream::iter(batches).map(Ok), (run, Some(round)))))
     });
-    Ok(passes.try_flatten().try_filter(|(_, rows)| std::future::ready(rows.num_rows() > 0)).boxed())
+    Ok(outputs.try_flatten().try_filter(|(_, rows)| std::future::ready(rows.num_rows() > 0)).boxed())
 }
 
 /// The right input is read ahead only once the left one needs this much memory.
 const MIN_LARGE_LEFT_BYTES: usize = 200 << 20;
+/// The same if the right input has intervals, which are usually far fewer than the left rows.
+const MIN_LARGE_POINT_BYTES: usize = 4 << 20;
 
 impl Run {
-    async fn run_pass(&mut self) -> Result<OutputStream> {
-        let mut budget = MemoryBudget::new(BandAggregate::NAME, &self.context);
+    /// Returns the next outputs and their round, or `None` after the last. `round` is `None` at first.
+    async fn run_step(&mut self, mut round: Option<Round>) -> Result<Option<(Vec<OutputBatch>, Round)>> {
+        if let Some(mut current) = round.take() {
+            if let Some(rows) = current.left_batches.try_next().await? {
+                return Ok(Some((current.prober.probe_batch(&rows)?, current)));
+            }
+            if current.pass.right_batches.is_some() {
+                let mut slots = current.prober.into_slots();
+                slots.start_round();
+                return self.run_round(current.pass, slots, None).await.map(Some);
+            }
+            if self.left.is_complete() {
+                return Ok(None);
+            }
+            self.right_rows = current.pass.right_copy.take().or(self.right_rows.take());
+        }
+        self.start_pass().await.map(Some)
+    }
+
+    /// Returns the summaries of the first round, and that round.
+    async fn start_pass(&mut self) -> Result<(Vec<OutputBatch>, Round)> {
+        let mut budget = MemoryBudget::new(BandAggregate::NAME, &self.context).deduct_bytes(self.variable_state_bytes);
         let is_first = self.right_rows.is_none();
-        let mut may_index_right = is_first;
+        // Streamed left rows allow only one round.
+        let mut may_index_right = is_first && self.variable_state_bytes == 0;
+        let has_intervals = self.operator.specification.right_bounds.is_some();
+        let mut min_left_bytes = if has_intervals { MIN_LARGE_POINT_BYTES } else { MIN_LARGE_LEFT_BYTES };
+        let max_read_ahead_bytes = MIN_LARGE_LEFT_BYTES.min(get_memory_share(&self.context, 4));
         loop {
             self.left.read_batch().await?;
             let has_memory = budget.try_resize(self.left.byte_count + self.right.byte_count);
             if self.left.is_complete() || !has_memory {
                 break;
             }
-            if self.left.byte_count >= MIN_LARGE_LEFT_BYTES.min(get_memory_share(&self.context, 4))
-                && std::mem::take(&mut may_index_right)
-            {
+            if may_index_right && self.left.byte_count >= min_left_bytes.min(max_read_ahead_bytes) {
                 while !self.right.is_complete() && self.right.byte_count < self.left.byte_count {
                     self.right.read_batch().await?;
                 }
                 if self.right.is_complete() {
                     break;
                 }
-                // These rows get no slots of their own.
-                self.right.byte_count = self.right.batches.iter().map(get_slice_memory_size).sum::<Result<_>>()?;
+                min_left_bytes = 2 * self.left.byte_count;
+                if self.left.byte_count >= max_read_ahead_bytes {
+                    // These rows get no slots of their own.
+                    self.right.byte_count = self.right.batches.iter().map(get_slice_memory_size).sum::<Result<_>>()?;
+                    may_index_right = false;
+                }
             }
         }
         let indexes_right = is_first && self.right.is_complete();
         let slots = if indexes_right { self.create_right_slots()? } else { self.create_left_slots()? };
         let byte_count = self.left.byte_count + self.right.byte_count;
-        let left_batches = if indexes_right { self.left.take_all_rows() } else { self.left.take_buffered_rows() };
-
-        let has_summaries = is_first && matches!(self.operator.mode, BandMode::Cell(_));
-        let mut accumulator = SlotAccumulator::try_new(&self.operator, slots, has_summaries)?;
-        let mut right_batches =
-            self.right_rows.as_ref().map_or_else(|| self.right.take_all_rows(), BatchBuffer::read_batches);
-        let mut copy = (is_first && !self.left.is_complete())
-            .then(|| BatchBuffer::new(Arc::clone(&self.right.schema), &self.context));
-        let reservation = budget.into_reservation();
-        while let Some(batch) = right_batches.try_next().await? {
-            copy.iter_mut().try_for_each(|copy| copy.push_batch(batch.clone()))?;
-            accumulator.add_batch(batch)?;
-            reservation.resize(byte_count.max(accumulator.get_memory_size()));
-        }
-        self.right_rows = copy.or(self.right_rows.take());
-
-        let mut prober = Prober::new(&self.operator, accumulator.finish_states()?);
-        let summaries = stream::iter(prober.take_summaries()?).map(Ok);
-        let probe_batch = move |rows: Result<RecordBatch>| {
-            let _ = &reservation;
-            Result::<_>::Ok(stream::iter(prober.probe_batch(&rows?)?).map(Ok))
+        let streamed_rows = indexes_right.then(|| self.left.take_all_rows());
+        self.left.byte_count = 0;
+        let pass = Pass {
+            left_batches: std::mem::take(&mut self.left.batches),
+            right_batches: Some(
+                self.right_rows.as_ref().map_or_else(|| self.right.take_all_rows(), BatchBuffer::read_batches),
+            ),
+            right_copy: (is_first && !self.left.is_complete())
+                .then(|| BatchBuffer::new(Arc::clone(&self.right.schema), &self.context)),
+            has_summaries: is_first && matches!(self.operator.mode, BandMode::Cell(_)),
+            byte_count,
+            reservation: budget.into_reservation(),
         };
-        Ok(summaries.chain(left_batches.map(probe_batch).try_flatten()).boxed())
+        self.run_round(pass, slots, streamed_rows).await
+    }
+
+    /// Adds right rows to `slots` while memory suffices. `streamed_rows` replace the left rows of `pass`.
+    async fn run_round(
+        &mut self,
+        mut pass: Pass,
+        slots: Slots,
+        streamed_rows: Option<BatchStream>,
+    ) -> Result<(Vec<OutputBatch>, Round)> {
+        let mut accumulator = SlotAccumulator::try_new(&self.operator, slots, pass.has_summaries)?;
+        let mut first_byte_count = None;
+        while let Some(right_batches) = &mut pass.right_batches {
+            let Some(batch) = right_batches.try_next().await? else {
+                pass.right_batches = None;
+                break;
+            };
+            pass.right_copy.iter_mut().try_for_each(|copy| copy.push_batch(batch.clone()))?;
+            accumulator.add_batch(batch)?;
+            let byte_count = accumulator.get_memory_size();
+            pass.reservation.resize(pass.byte_count.max(byte_count));
+            // The first batch allocates the fixed part of every state.
+            let added_bytes = byte_count.saturating_sub(*first_byte_count.get_or_insert(byte_count));
+            if self.variable_state_bytes > 0 && added_bytes > self.variable_state_bytes {
+                break;
+            }
+        }
+        let (slots, states) = accumulator.finish_states()?;
+        let batch_size = choose_probe_batch_size(&slots, &states)?;
+        let is_last_round = pass.right_batches.is_none();
+        let left_batches =
+            if is_last_round { std::mem::take(&mut pass.left_batches) } else { pass.left_batches.clone() };
+        let left_batches = streamed_rows.unwrap_or_else(|| stream::iter(left_batches).map(Ok).boxed());
+        let left_batches = left_batches.map_ok(move |rows| split_into_batches(rows, batch_size)).try_flatten().boxed();
+        let mut prober = Prober::new(&self.operator, slots, states, is_last_round);
+        Ok((Vec::from_iter(prober.compute_summaries()?), Round { pass, prober, left_batches }))
     }
 
     fn create_left_slots(&self) -> Result<Slots> {
@@ -172,6 +280,9 @@ impl Run {
                 (firsts[index], ends[index]) = (first, last.wrapping_add(1));
             }
             key_ids.extend(interner.intern_keys(&specification.left_keys, rows)?);
+        }
+        if specification.right_bounds.is_some() {
+            return Ok(Slots::new(interner, &key_ids, &times[..key_ids.len()]));
         }
         key_ids.extend_from_within(..);
         for threshold in &specification.thresholds {
@@ -198,8 +309,16 @@ impl Run {
         let (mut interner, mut key_ids, mut times) =
             (KeyInterner::try_new(&keys, &self.right.schema)?, Vec::new(), Vec::new());
         for rows in &self.right.batches {
-            key_ids.extend(interner.intern_keys(&keys, rows)?);
-            times.extend(i64::encode_array(&evaluate_to_array(&time, rows)?, false)?);
+            let batch_ids = interner.intern_keys(&keys, rows)?;
+            key_ids.extend_from_slice(&batch_ids);
+            if let Some(bounds) = &self.operator.specification.right_bounds {
+                let intervals = bounds.evaluate_bands(rows)?.ends;
+                times.extend(intervals.iter().map(|[first, _]| *first));
+                times.extend(intervals.iter().map(|[_, last]| last.wrapping_add(1)));
+                key_ids.extend(batch_ids);
+            } else {
+                times.extend(i64::encode_array(&evaluate_to_array(&time, rows)?, false)?);
+            }
         }
         Ok(Slots::new(interner, &key_ids, &times))
     }

@@ -9,7 +9,7 @@ use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
 };
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::compute::{filter_record_batch, take_arrays};
+use datafusion::arrow::compute::{filter_record_batch, take_arrays, take_record_batch};
 use datafusion::arrow::datatypes::Schema;
 use datafusion::error::Result;
 use datafusion::logical_expr::EmitTo;
@@ -17,8 +17,9 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 use itertools::Itertools;
 
-use super::state_tree::{Accumulators, StateTree};
-use super::{BandAggregate, BandCall, BandMode, BandSpecification};
+use super::interval_tree::IntervalTree;
+use super::state_tree::{Accumulators, States};
+use super::{BandAggregate, BandBounds, BandCall, BandMode, BandSpecification};
 use crate::batches::release_unused_buffers;
 use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
 use crate::time_encoding::EncodedTime;
@@ -26,6 +27,9 @@ use crate::time_index::{TimeIndex, search_from};
 
 /// The slot of the right row of NULLs. It belongs to no key.
 pub(super) const PADDING_SLOTS: Range<u32> = 0..1;
+
+/// Right rows with intervals are copied for their nodes in blocks that stay in the cache.
+const BLOCK_NODE_COUNT: usize = 8192;
 
 impl BandAggregate {
     /// Returns the keys and the time of the right child.
@@ -60,6 +64,8 @@ pub(super) struct Slots {
     start_times: Vec<i64>,
     cursors: Vec<Cursor>,
     pub has_rows: Vec<bool>,
+    /// The same for the right rows before the last [`Self::start_round`]. It is empty if there was none.
+    pub has_earlier_rows: Vec<bool>,
     /// By call index and slot, the rows whose arguments fail. Only a band that has such a slot may fail the query.
     pub errors: BTreeMap<(usize, u32), String>,
     /// In a cell, the identifiers and the columns of the keys that have right rows.
@@ -84,9 +90,21 @@ impl Slots {
             start_times,
             cursors,
             has_rows,
+            has_earlier_rows: Vec::new(),
             errors: BTreeMap::new(),
             summary_keys: Vec::new(),
         }
+    }
+
+    /// Prepares for more right rows, after the states of those so far have been emitted.
+    pub fn start_round(&mut self) {
+        self.has_earlier_rows.resize(self.has_rows.len(), false);
+        for (has_earlier_rows, has_rows) in std::iter::zip(&mut self.has_earlier_rows, &mut self.has_rows) {
+            *has_earlier_rows |= std::mem::take(has_rows);
+        }
+        self.cursors
+            .iter_mut()
+            .for_each(|cursor| (cursor.first, cursor.last) = (UNUSED_CURSOR.first, UNUSED_CURSOR.last));
     }
 
     pub fn get_key_slots(&self, key_id: u32) -> Range<u32> {
@@ -106,6 +124,16 @@ impl Slots {
         hint[0] = search_from(times, hint[0] as usize, |&time| time < first) as u32;
         hint[1] = search_from(times, hint[1] as usize, |&time| time <= last) as u32;
         slots.start + hint[0]..slots.start + hint[1]
+    }
+
+    /// Like [`Self::find_slots`] for a band of one time, but returns the slot that has the time.
+    #[inline]
+    pub fn find_enclosing_slot(&self, key_id: u32, [time, last]: [i64; 2], hints: &mut [[u32; 2]]) -> Range<u32> {
+        let Some(hint) = hints.get_mut(key_id as usize).filter(|_| time <= last) else { return 0..0 };
+        let slots = self.get_key_slots(key_id);
+        let times = &self.start_times[slots.start as usize..slots.end as usize];
+        hint[0] = search_from(times, hint[0] as usize, |&start| start <= time) as u32;
+        slots.start + hint[0] - 1..slots.start + hint[0]
     }
 
     pub fn find_error(&self, call_index: usize, slots: &Range<u32>) -> Option<&str> {
@@ -151,12 +179,16 @@ pub(super) struct SlotAccumulator {
     accumulators: Accumulators,
     /// True if keys without left rows are needed too.
     has_summaries: bool,
+    /// If right rows have intervals, the tree whose nodes count as slots until the states are finished, and the search hints.
+    intervals: Option<(IntervalTree, Vec<[u32; 2]>)>,
 }
 
 impl SlotAccumulator {
     pub fn try_new(operator: &BandAggregate, slots: Slots, has_summaries: bool) -> Result<Self> {
         let accumulators = Accumulators::try_new(&list_functions(operator))?;
-        Ok(Self { operator: operator.clone(), slots, accumulators, has_summaries })
+        let intervals = (operator.specification.right_bounds.is_some())
+            .then(|| (IntervalTree::new(slots.has_rows.len()), vec![[0; 2]; slots.interner.get_key_count()]));
+        Ok(Self { operator: operator.clone(), slots, accumulators, has_summaries, intervals })
     }
 
     pub fn get_memory_size(&self) -> usize {
@@ -172,6 +204,9 @@ impl SlotAccumulator {
             true => self.slots.interner.intern_keys(&keys, &rows)?,
             false => self.slots.interner.find_keys(&keys, &rows)?,
         };
+        if let Some(bounds) = &Arc::clone(&self.operator.specification).right_bounds {
+            return self.add_intervals(&rows, &key_ids, bounds);
+        }
         let mut times = evaluate_to_array(&time, &rows)?;
         mask_null_rows(&mut key_ids, times.logical_nulls().as_ref());
         if key_ids.contains(&NULL_KEY_ID) {
@@ -190,6 +225,22 @@ impl SlotAccumulator {
             BandMode::Summaries => self.merge_summaries(&rows.columns()[keys.len() + 1..], &slots),
             _ => self.update_states(&rows, &slots),
         }
+    }
+
+    fn add_intervals(&mut self, rows: &RecordBatch, key_ids: &[u32], bounds: &BandBounds) -> Result<()> {
+        let mut intervals = itertools::izip!(0.., key_ids, bounds.evaluate_bands(rows)?.ends).peekable();
+        while intervals.peek().is_some() {
+            let (tree, hints) = self.intervals.as_mut().expect("the right rows have bounds");
+            let (mut nodes, mut row_indices) = (Vec::new(), Vec::<u32>::new());
+            while let Some((row_index, &key_id, interval)) = intervals.next_if(|_| nodes.len() < BLOCK_NODE_COUNT) {
+                tree.append_covering_nodes(self.slots.find_slots(key_id, interval, hints), &mut nodes);
+                row_indices.resize(nodes.len(), row_index);
+            }
+            self.slots.has_rows.resize(tree.get_node_count(), false);
+            nodes.iter().for_each(|&node| self.slots.has_rows[node] = true);
+            self.update_states(&take_record_batch(rows, &UInt32Array::from(row_indices))?, &nodes)?;
+        }
+        Ok(())
     }
 
     /// `columns` are the errors and then the states.
@@ -234,7 +285,7 @@ impl SlotAccumulator {
         Ok(())
     }
 
-    pub fn finish_states(mut self) -> Result<(Slots, StateTree)> {
+    pub fn finish_states(mut self) -> Result<(Slots, States)> {
         let specification = Arc::clone(&self.operator.specification);
         if specification.pads_unmatched_rows {
             let fields = specification.right_schema.fields().iter();
@@ -249,10 +300,14 @@ impl SlotAccumulator {
             let no_states = call.function.create_groups_accumulator()?.state(EmitTo::All)?;
             accumulator.merge_batch(&no_states, &[], slot_count)?;
         }
-        Ok((self.slots, StateTree::new(list_functions(&self.operator), self.accumulators.into_states()?, slot_count)))
+        let mut states = self.accumulators.into_states()?;
+        if let Some((tree, _)) = self.intervals {
+            states = tree.push_down_states(&list_functions(&self.operator), &states, &mut self.slots)?;
+        }
+        Ok((self.slots, states))
     }
 }
 
-fn list_functions(operator: &BandAggregate) -> Vec<Arc<AggregateFunctionExpr>> {
+pub(super) fn list_functions(operator: &BandAggregate) -> Vec<Arc<AggregateFunctionExpr>> {
     operator.specification.calls.iter().map(|call| Arc::clone(&call.function)).collect()
 }

@@ -23,7 +23,7 @@ impl Accumulators {
         functions.iter().map(|function| function.create_groups_accumulator()).try_collect().map(Self)
     }
 
-    fn merge_rows(&mut self, states: &States, rows: Vec<u32>, groups: &[usize], group_count: usize) -> Result<()> {
+    pub fn merge_rows(&mut self, states: &States, rows: Vec<u32>, groups: &[usize], group_count: usize) -> Result<()> {
         let rows = UInt32Array::from(rows);
         std::iter::zip(&mut self.0, states).try_for_each(|(accumulator, columns)| {
             accumulator.merge_batch(&take_arrays(columns, &rows, None)?, groups, group_count)

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan};
 use coldq_functions::AggregateId;
 use coldq_operators::band::{BandBound, BandBounds, BandCall, BandJoin, BandSide, BandSpecification, RowOutput};
+use coldq_operators::fits_in_i64;
 use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::error::Result;
@@ -72,6 +73,24 @@ fn solve_for_right_time(left: &BandSide, right: &BandSide, schema: &Schema) -> O
     (*time == *upper_time && types.iter().all_equal()).then_some((time, bounds))
 }
 
+/// Returns the right time, the bounds of a left row, and those of a right row if that has the interval and a left row a point.
+fn solve_band(
+    [left, right]: [&BandSide; 2],
+    [left_schema, right_schema]: [&Schema; 2],
+) -> Option<(Expression, BandBounds, Option<BandBounds>)> {
+    let has_narrow_type =
+        |bound: &Expression| bound.data_type(left_schema).is_ok_and(|data_type| fits_in_i64(&data_type));
+    if !has_narrow_type(&left.lower_bound) || !has_narrow_type(&left.upper_bound) {
+        return None;
+    }
+    if let Some((right_time, bounds)) = solve_for_right_time(left, right, right_schema) {
+        return Some((right_time, bounds, None));
+    }
+    let (value, right_bounds) = solve_for_right_time(right, left, left_schema)?;
+    let point = BandBound { value, shift: 0, offset: 0 };
+    Some((Arc::clone(&right.lower_bound), BandBounds([point.clone(), point]), Some(right_bounds)))
+}
+
 fn test_not_null(value: &Expression) -> Expression {
     Arc::new(IsNotNullExpr::new(Arc::clone(value)))
 }
@@ -82,6 +101,15 @@ fn multiply_by_count(value: &Expression, count: &Expression, sum_type: &DataType
     let [value, count] = [(value, sum_type.clone()), (count, count_type)]
         .map(|(operand, data_type)| Arc::new(CastExpr::new(Arc::clone(operand), data_type, None)));
     Arc::new(BinaryExpr::new(value, Operator::Multiply, count).with_fail_on_overflow(true))
+}
+
+/// Returns the state of `co_moment` for `count` copies of one pair. Its moment is 0, or NaN if a value is not finite.
+fn create_co_moment_state(values: [&Expression; 2], count: Expression) -> Vec<Expression> {
+    let [x, y] = values.map(Arc::clone);
+    let [x_deviation, y_deviation] =
+        values.map(|value| Arc::new(BinaryExpr::new(Arc::clone(value), Operator::Minus, Arc::clone(value))));
+    let moment = Arc::new(BinaryExpr::new(x_deviation, Operator::Multiply, y_deviation));
+    vec![Arc::new(CastExpr::new(count, DataType::Float64, None)), x, y, moment]
 }
 
 /// The state of such a call is a copy of its arguments.
@@ -227,12 +255,16 @@ impl CallBuilder<'_> {
                 (&left_arguments[0].1, self.add_right_call("count", vec![lit(1_i64)], right_filter, guard)?.remove(0));
             left_conditions.push(Arc::new(BinaryExpr::new(Arc::clone(&count), Operator::Gt, lit(0_i64))));
             left_conditions.push(test_not_null(value));
-            vec![match AggregateId::identify_function(function.fun()) {
-                Some(AggregateId::Count) => count,
-                Some(AggregateId::Min | AggregateId::Max) => Arc::clone(value),
-                Some(AggregateId::Sum) => multiply_by_count(value, &count, function.field().data_type()),
+            match (AggregateId::identify_function(function.fun()), &left_arguments[..]) {
+                (Some(AggregateId::Count), _) => vec![count],
+                (Some(AggregateId::Min | AggregateId::Max), _) => vec![Arc::clone(value)],
+                (Some(AggregateId::Sum), _) => vec![multiply_by_count(value, &count, function.field().data_type())],
+                (Some(AggregateId::CoMoment), [(_, x), (_, y)]) => {
+                    left_conditions.push(test_not_null(y));
+                    create_co_moment_state([x, y], count)
+                }
                 _ => return Ok(None),
-            }]
+            }
         };
         // A state of NULLs is skipped when it is merged, but that of `count` is not nullable.
         let empty_state =
@@ -277,8 +309,8 @@ impl BandAggregation {
     ) -> Result<Option<Self>> {
         let (left, right) = (&band.sides[left_side], &band.sides[1 - left_side]);
         let schemas = [0, 1].map(|side| pipeline.source.children()[side].schema());
-        let solution = solve_for_right_time(left, right, &schemas[1 - left_side]);
-        let Some((right_time, bounds)) = solution.filter(|_| right.row_output == RowOutput::None) else {
+        let solution = solve_band([left, right], [&schemas[left_side], &schemas[1 - left_side]]);
+        let Some((right_time, bounds, right_bounds)) = solution.filter(|_| right.row_output == RowOutput::None) else {
             return Ok(None);
         };
         let pads_unmatched_rows = left.row_output == RowOutput::Unmatched;
@@ -331,6 +363,7 @@ impl BandAggregation {
             right_schema,
             right_keys: right.keys.clone(),
             right_time,
+            right_bounds,
             calls: Vec::new(),
             pads_unmatched_rows,
         };
@@ -351,6 +384,12 @@ impl BandAggregation {
             }
         }
         let (join, specification) = (Arc::clone(&pipeline.source), Arc::new(builder.specification));
+        // Intervals have no segments, and would copy a string to each of their slots.
+        if specification.right_bounds.is_some()
+            && (!specification.thresholds.is_empty() || specification.has_variable_states()?)
+        {
+            return Ok(None);
+        }
         Ok(Some(Self { join, left_side, specification, group_keys, states }))
     }
 

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::band::{BandJoin, BandSide, ColumnSource, Columns, RowOutput};
 use coldq_operators::{bind_filter_operand, fits_in_i64};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinSide, JoinType, NullEquality};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
@@ -35,6 +36,7 @@ struct Inequality {
     upper: Expression,
     upper_offset: i64,
     upper_side: usize,
+    data_type: DataType,
 }
 
 fn get_source(column: &ColumnIndex) -> ColumnSource {
@@ -63,7 +65,9 @@ fn parse_inequalities(conjunct_index: Option<usize>, conjunct: &Expression, filt
     };
     let create_inequality = |conjunct_index, lower: &Expression, upper: &Expression, upper_offset| {
         let data_type = lower.data_type(filter.schema()).ok()?;
-        let has_supported_type = fits_in_i64(&data_type) && upper.data_type(filter.schema()).ok()? == data_type;
+        let is_ordered =
+            fits_in_i64(&data_type) || matches!(data_type, DataType::Decimal128(..)) || data_type.is_string();
+        let has_supported_type = is_ordered && upper.data_type(filter.schema()).ok()? == data_type;
         let ((lower_side, lower), (upper_side, upper)) = (bind_operand(lower, filter)?, bind_operand(upper, filter)?);
         (has_supported_type && lower_side != upper_side).then_some(Inequality {
             conjunct_index,
@@ -71,6 +75,7 @@ fn parse_inequalities(conjunct_index: Option<usize>, conjunct: &Expression, filt
             upper,
             upper_offset,
             upper_side,
+            data_type,
         })
     };
     let is_strict = matches!(binary.op(), Operator::Lt | Operator::Gt);
@@ -107,8 +112,12 @@ pub(crate) fn detect_band_join(join: &Plan) -> Result<Option<BandJoin>> {
     let inequalities = closed_bounds.flat_map(|bound| parse_inequalities(None, &bound, filter)).chain(inequalities);
     let (left_bounded, right_bounded): (Vec<_>, Vec<_>) =
         inequalities.partition(|inequality| inequality.upper_side == 0);
+    // Both inequalities need one encoding, and that of 64 bits is the fastest.
     let pairs = left_bounded.iter().cartesian_product(&right_bounded);
-    let Some((left, right)) = pairs.max_by_key(|(left, right)| count_short_intervals(left, right)) else {
+    let pairs = pairs.filter(|(left, right)| left.data_type.is_string() == right.data_type.is_string());
+    let Some((left, right)) = pairs.max_by_key(|(left, right)| {
+        (count_short_intervals(left, right), fits_in_i64(&left.data_type) && fits_in_i64(&right.data_type))
+    }) else {
         return Ok(None);
     };
 

@@ -1,0 +1,21 @@
+# Bands compared all pairs, listed their pairs, or exhausted memory
+
+**Found by** the model that tested SQL: SQL4, SQL5 and SQL6.
+
+| ID | Symptom | Cause | Fix |
+|---|---|---|---|
+| SQL4 | A narrow band on `DECIMAL(18, 4)` or a running sum timed out | The index held 64-bit bounds | It is generic over 64 bits, 128 bits and strings |
+| SQL5 | `t.ts BETWEEN o.ts AND o.end_ts GROUP BY t.seq` timed out | A right row had one slot | It is added to the nodes of a tree that cover its interval, and they pass their states down to the slots |
+| SQL6 | `last(q.note ORDER BY q.ts)` of 1 kB strings got the worker killed | A pass was sized for 32 bytes in each state column | A pass emits its states whenever their strings fill a quarter of the pool, and continues with empty slots |
+
+**SQL4.** Clamping wide values to 64 bits would be simpler, but every `DECIMAL(38, 18)` above 9.3 would get one key.
+
+**SQL5.** Subtracting a running state at an interval's end would lose float precision and extremes. If the intervals are fewer than the points, they define the slots and the points are streamed.
+2 million points in 400 intervals took 0.14 and 0.32 s of CPU time as pairs, for two groupings, and take 0.12 and 0.15 s (one run each, release builds). Variances of the grouped input's values now list no pairs either.
+
+**SQL6.** Sizing from the first batch fails for skewed lengths, and starting again needs a copy of all right rows. The output is partial states anyway. Only the last round pads and defers rows.
+The first attempt still failed for Parquet dictionaries: `arg_max` counted the one buffer that their views share, and then copied each string. It now counts the strings' lengths.
+
+**Open.** A band aggregate still lists its pairs for bounds that are strings or have over 18 digits, for intervals on both inputs, and for a string result of an input with intervals (`tests/known_issues/test_band_and_rank_issues.py`).
+
+**Test.** `tests/joins/test_band_forms.py` and `tests/resources/test_join_memory.py`.
