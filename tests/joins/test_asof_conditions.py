@@ -57,6 +57,27 @@ def test_time_of_another_type_is_searched_in_order(dataset, time):
     check_join(dataset, "LEFT", condition, ">", 1)
 
 
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
+@pytest.mark.parametrize("value", ["x * (id % 2 - 0.5::DOUBLE)", "nullif(x, 0)::DECIMAL(9, 2)", "id // 40"])
+def test_match_has_the_nearest_other_number(dataset, join_type, value):
+    """The floats have both zeros, and the quotients long runs."""
+    sql = f"""SELECT a.id, b.id AS match_id FROM a {{}} JOIN (SELECT *, {value} AS price FROM b) b
+        ON a.k = b.k AND a.ts {{}} b.ts AND a.x <> b.price"""
+    for operator, direction, worker_count in [(">=", "DESC", 1), (">", "DESC", 3), ("<=", "ASC", 3)]:
+        nearest = f"QUALIFY row_number() OVER (PARTITION BY a.id ORDER BY b.ts {direction}, b.id {direction}) = 1"
+        expected = dataset.reference.run_query(f"{sql.format(join_type, operator)} {nearest}")
+        actual = dataset.cloud.run_query(sql.format(f"ASOF {join_type}", operator), worker_count=worker_count).table
+        assert_tables_equal(actual, expected, [])
+
+
+def test_previous_other_price_is_found_without_trying_each_price(cloud):
+    """A price lasts for 10 rows, and then for 200,000. The last 100,000 rows have none."""
+    rows = "(SELECT i, CASE WHEN i < 900000 THEN least(i // 10, 70000) END AS price FROM range(1000000) r(i))"
+    sql = f"""SELECT count(*) FILTER (y.i = 10 * x.price - 1) AS n, count(*) AS total
+        FROM {rows} x ASOF JOIN {rows} y ON x.i > y.i AND x.price <> y.price"""
+    assert cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"n": 899_990, "total": 899_990}]
+
+
 def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):
     condition = "a.k = b.k AND a.ts >= b.ts AND (a.ts + b.ts + c.x) % 5 = 1"
     check_join(dataset, "INNER", condition, ">=", 3, left_input="a JOIN b c ON a.id = c.id")

@@ -8,6 +8,7 @@ use coldq_functions::kernels::infinity::shift_time_bound;
 use coldq_functions::{AggregateId, KernelId, parse_call};
 use coldq_operators::asof::{AsofJoinExec, OutputColumn};
 use coldq_operators::cells::is_cell_time_type;
+use coldq_operators::window::get_window_expressions;
 use coldq_scan::{TableScanExec, is_nondecreasing};
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use datafusion::arrow::compute::{SortOptions, cast};
@@ -323,7 +324,8 @@ fn find_source_column(node: &Plan, column_index: usize) -> Option<(&Plan, usize)
         let keeps_columns = node.is::<SortExec>()
             || node.is::<GlobalLimitExec>()
             || node.is::<LocalLimitExec>()
-            || node.is::<CoalescePartitionsExec>();
+            || node.is::<CoalescePartitionsExec>()
+            || (get_window_expressions(node).is_some() && column_index < children[0].schema().fields().len());
         keeps_columns.then(|| (children[0], column_index))
     }
 }

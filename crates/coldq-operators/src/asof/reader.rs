@@ -35,7 +35,7 @@ use super::{AsofSpecification, ShareRightScan};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{compact_batch, concatenate_batches, split_into_batches};
 use crate::specialize::get_specialized_node;
-use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input, get_memory_share};
+use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, MemoryBudget, StreamSource, buffer_input_within, get_memory_share};
 use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 use crate::time_encoding::EncodedTime;
 use crate::{BufferRows, get_slice_memory_size};
@@ -126,7 +126,7 @@ impl ChunkReader {
         let (batches, should_buffer_left) =
             if is_left_larger { (Vec::new(), false) } else { self.read_left_chunk(&reservation).await? };
         if !self.is_left_finished && std::mem::take(&mut self.inputs.may_index_right) {
-            if let Some(index) = self.index_right_rows::<T>().await? {
+            if let Some(index) = self.index_right_rows::<T>(&reservation).await? {
                 return Ok((self.stream_left_rows(index, batches, reservation), None));
             }
             if is_left_larger {
@@ -274,14 +274,24 @@ impl ChunkReader {
         Ok(None)
     }
 
-    /// Returns `None` if the right input exceeds memory.
-    async fn index_right_rows<T: EncodedTime>(&mut self) -> Result<Option<RightIndex<T>>> {
+    /// Returns `None` if the right input exceeds memory. `left_reservation` covers the left rows that have been read.
+    async fn index_right_rows<T: EncodedTime>(
+        &mut self,
+        left_reservation: &MemoryReservation,
+    ) -> Result<Option<RightIndex<T>>> {
         let (right, context) = (Arc::clone(&self.inputs.right), Arc::clone(&self.inputs.context));
         let row_count = right.downcast_ref::<TableScanExec>().and_then(TableScanExec::get_exact_output_row_count);
         if row_count.is_some_and(|count| count > get_memory_share(&context, 2 * INDEX_BYTES_PER_RIGHT_ROW) as u64) {
             return Ok(None);
         }
-        match buffer_input(&right, INDEX_BYTES_PER_RIGHT_ROW, &context).await? {
+        // An index never spills, so those of a chain of joins share one budget. That leaves memory to the lowest join.
+        let held_bytes = context.memory_pool().reserved().saturating_sub(left_reservation.size());
+        let budget = MemoryBudget::new(right.name(), &context).deduct_bytes(if self.inputs.may_left_hold_memory {
+            held_bytes
+        } else {
+            0
+        });
+        match buffer_input_within(&right, INDEX_BYTES_PER_RIGHT_ROW, budget, &context).await? {
             BufferedInput::Complete(batches, budget) => {
                 let (specification, rows) =
                     (Arc::clone(&self.inputs.specification), concatenate_batches(right.schema(), batches)?);

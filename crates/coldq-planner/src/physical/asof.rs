@@ -112,6 +112,25 @@ pub(crate) fn are_shifts_of_one_time<'a>(
     base_times.process_results(|mut times| times.all_equal())
 }
 
+/// True if `time`, a shift of a time that is computed for each row of `input` anyway, may be evaluated before `filters`.
+///
+/// It overflows only near the limit of its type. Without bounds, that is ruled out just for a timestamp whose filters are the
+/// match tests of inner joins.
+pub(crate) fn can_shift_before_filters(time: &Expression, input: &Plan, filters: &[Expression]) -> Result<bool> {
+    let (base, shift) = split_shift(time, &input.schema());
+    if shift == 0 || filters.is_empty() {
+        return Ok(true);
+    }
+    let ((first, last), time_type) = (find_time_bounds(&base, input)?, time.data_type(&input.schema())?);
+    let bound = if shift < 0 { first } else { last };
+    Ok(match bound.unsigned_abs() < i64::MAX as u64 {
+        true => bound.checked_add(shift).is_some_and(|time| {
+            time.unsigned_abs() < i64::MAX as u64 && create_time_literal(time, &time_type).is_some()
+        }),
+        false => time_type.is_temporal() && filters.iter().all(|filter| filter.is::<IsNotNullExpr>()),
+    })
+}
+
 fn can_broadcast_left_input(join: &AsofJoinExec) -> Result<bool> {
     let mut estimator = CardinalityEstimator::default();
     let [_, row_count] = estimator.estimate_row_range(join.get_left())?;
@@ -237,7 +256,10 @@ fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
     } = &added;
     let is_compatible = (right_time, tie_breakers, direction)
         == (&fused.right_time, &fused.tie_breakers, &fused.direction)
-        && (has_shifted_times || (tests_only_matches && can_broadcast_left_input(lower)?));
+        && match has_shifted_times {
+            true => can_shift_before_filters(&left_time, lower.get_left(), &pipeline.filters)?,
+            false => tests_only_matches && can_broadcast_left_input(lower)?,
+        };
     // Equal columns must also have equal names.
     fused.left_keys = substitute_all(&fused.left_keys, &left_columns)?;
     let (probe_index, probe) = (fused.probes.len(), Probe { left_keys, left_time, ..added.probes[0] });

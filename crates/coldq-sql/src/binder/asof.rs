@@ -8,13 +8,13 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinConstraint, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    AsOfJoin, AsOfMatch, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, lit, when,
+    AsOfJoin, AsOfMatch, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, binary_expr, lit, when,
 };
 use itertools::Itertools;
 
-use super::asof_condition::{AsofCondition, create_null_safe_keys};
+use super::asof_condition::{AsofCondition, create_null_safe_keys, parse_unequal_columns};
 use super::row_order::RowOrder;
-use super::window::create_ranking;
+use super::window::{create_lag, create_ranking};
 use super::{Binder, plan};
 use crate::overloads::Typed;
 
@@ -40,20 +40,40 @@ impl Binder<'_> {
         let equal_keys = Vec::from_iter(keys.iter().map(|(_, key)| key).chain([&inequality.right]));
         let tie_breakers = right_order.list_tie_breakers(self.resolver, &equal_keys)?;
         let filter = conjunction(residual_filters);
-        let should_search =
+        let can_search =
             filter.as_ref().is_some_and(|filter| can_search_by_time([&left, &right], &keys, &inequality, filter));
+        // The values that the filter reads determine the right time, so they can be ordered by it.
+        let reads_time =
+            filter.as_ref().is_some_and(|filter| inequality.right.column_refs().is_subset(&filter.column_refs()));
+        // A number such as a price has too many values to try each. A venue's name or a narrow code has few.
+        let unequal_columns = filter
+            .as_ref()
+            .and_then(|filter| parse_unequal_columns(filter, left.schema()))
+            .filter(|[_, value]| can_search && !reads_time && value.get_type(right.schema()).is_ok_and(is_wide_number));
         // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
         let mut right = self.replace_by_columns(plan::filter(right, right_filters)?, [&mut inequality.right])?;
         let (right_time, is_forward) =
             (inequality.right.clone(), matches!(inequality.op, Operator::Lt | Operator::LtEq));
-        let search_order = should_search.then(|| inequality.clone());
+        let mut search_order = (can_search && reads_time).then(|| inequality.clone());
         inequality.right = attach_tie_breakers(right_time.clone(), tie_breakers.clone());
+
+        let mut nearest_first = [right_time.clone().sort(is_forward, false)]
+            .into_iter()
+            .chain(tie_breakers.into_iter().map(|key| if is_forward { key } else { key.reverse() }))
+            .collect_vec();
 
         let mut candidate_columns = None;
         if let Some(filter) = filter {
             right = self.share_plan("asof", right)?;
+            let mut searched_rows = right.clone();
+            if let Some([left_value, right_value]) = unequal_columns {
+                searched_rows = self.keep_value_changes(searched_rows, &keys, right_value, &nearest_first)?;
+                // A NULL differs from no value, so its search would test every row.
+                let left_time = when(left_value.is_not_null(), inequality.left.clone()).end()?;
+                search_order = Some(AsOfMatch::new(left_time, inequality.op, right_time.clone()));
+            }
             let (candidates, columns) =
-                self.join_candidates(left, &right, &mut keys, filter, search_order, join_type)?;
+                self.join_candidates(left, &searched_rows, &mut keys, filter, search_order, join_type)?;
             (left, candidate_columns) = (candidates, Some(columns));
         }
         let join = AsOfJoin::try_new(Arc::new(left), Arc::new(right), keys, inequality, JoinConstraint::On)?;
@@ -64,11 +84,8 @@ impl Binder<'_> {
             _ => clear_unmatched_rows(join, &is_matched)?,
         };
         let Some(candidate_columns) = candidate_columns else { return Ok(matches) };
-        let nearest_first = [right_time.sort(is_forward, false)]
-            .into_iter()
-            .chain(tie_breakers.into_iter().map(|key| if is_forward { key } else { key.reverse() }))
-            .chain(candidate_columns.into_iter().map(|column| column.sort(true, false)));
-        self.keep_first_matches(matches, left_order, nearest_first.collect())
+        nearest_first.extend(candidate_columns.into_iter().map(|column| column.sort(true, false)));
+        self.keep_first_matches(matches, left_order, nearest_first)
     }
 
     /// Replaces each of `expressions` by a column of the result, which extends `input`.
@@ -83,6 +100,34 @@ impl Binder<'_> {
             *expression = self.define_column(&value, "key", &mut definitions).expr;
         }
         plan::extend(input, definitions)
+    }
+
+    /// Keeps the farthest row of each run of right rows with equal `keys` and an equal `value`, without NULLs. The nearest of
+    /// those rows whose value differs from a left one has the value of the match, and is one of the two nearest.
+    fn keep_value_changes(
+        &mut self,
+        right: LogicalPlan,
+        keys: &[(Expr, Expr)],
+        mut value: Expr,
+        nearest_first: &[SortExpr],
+    ) -> Result<LogicalPlan> {
+        let mut partition_by = keys.iter().map(|(_, key)| key.clone()).unique().collect_vec();
+        let mut order = nearest_first.iter().map(SortExpr::reverse).collect_vec();
+        let sort_keys = order.iter_mut().map(|key| &mut key.expr);
+        let is_present = [value.clone().is_not_null(), nearest_first[0].expr.clone().is_not_null()];
+        // The candidates tell -0.0 from 0.0.
+        let data_type = value.get_type(right.schema())?;
+        if data_type.is_floating() {
+            value = self.resolver.cast(&Typed::new(value, data_type), &DOUBLE)?.read_bits()?.expr;
+        }
+        let columns = partition_by.iter_mut().chain(sort_keys).chain([&mut value]);
+        let rows = self.replace_by_columns(plan::filter(right, is_present)?, columns)?;
+        let mut time = order.remove(0);
+        time.expr = attach_tie_breakers(time.expr, order);
+        let previous = self.create_column("previous");
+        let call = create_lag(value.clone(), partition_by, vec![time]).alias(&previous.name);
+        let window = LogicalPlan::Window(Window::try_new(vec![call], Arc::new(rows))?);
+        plan::filter(window, [binary_expr(value, Operator::IsDistinctFrom, Expr::Column(previous))])
     }
 
     /// Repeats each left row for each distinct combination of right values with which it passes `filter`, and adds those
@@ -166,13 +211,16 @@ impl Binder<'_> {
     }
 }
 
-/// True if the right values that `filter` reads determine the right time, so that they can be ordered by it.
+fn is_wide_number(data_type: DataType) -> bool {
+    data_type.is_floating() || (data_type.is_numeric() && data_type.primitive_width() >= Some(size_of::<i64>()))
+}
+
+/// True if a join may omit all but the nearest pairs that pass `filter`.
 fn can_search_by_time(inputs: [&LogicalPlan; 2], keys: &[(Expr, Expr)], inequality: &AsOfMatch, filter: &Expr) -> bool {
     let keys = keys.iter().flat_map(|(left_key, right_key)| [left_key, right_key]);
     let mut expressions = keys.chain([&inequality.left, &inequality.right, filter]);
     // Decorrelation might move a condition above the join, where it would reject the nearest candidate too late.
-    inequality.right.column_refs().is_subset(&filter.column_refs())
-        && !expressions.any(|expression| expression.is_volatile() || expression.contains_outer())
+    !expressions.any(|expression| expression.is_volatile() || expression.contains_outer())
         && inputs.into_iter().all(|input| plan::list_outer_references(input).is_empty())
 }
 

@@ -67,6 +67,19 @@ fn orient_comparison(conjunct: &Expr, left_schema: &DFSchema) -> Option<(Expr, O
     }
 }
 
+/// If `filter` is `<>` between a left and a right column, apart from their casts to a common type, returns those columns.
+pub(super) fn parse_unequal_columns(filter: &Expr, left_schema: &DFSchema) -> Option<[Expr; 2]> {
+    fn find_column(operand: Expr) -> Option<Expr> {
+        match operand {
+            Expr::Column(_) => Some(operand),
+            Expr::ScalarFunction(mut call) if call.name() == "monotonic_cast" => find_column(call.args.swap_remove(0)),
+            _ => None,
+        }
+    }
+    let (left, Operator::NotEq, right) = orient_comparison(filter, left_schema)? else { return None };
+    Some([find_column(left)?, find_column(right)?])
+}
+
 /// True if the nearest right row satisfies `conjunct` whenever a farther one does, as with an upper bound on the distance
 /// between the two times. Testing the match then gives the same result as testing before the match.
 fn is_tolerance(conjunct: &Expr, inequality: &AsOfMatch, left_schema: &DFSchema) -> bool {

@@ -43,6 +43,14 @@ pub(super) fn create_row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>
     create_ranking("row_number", partition_by, order_by)
 }
 
+/// Returns `lag(value) OVER (PARTITION BY partition_by ORDER BY order_by)`.
+pub(super) fn create_lag(value: Expr, partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
+    let function = find_window_function("lag").expect("DataFusion has lag");
+    let window_frame = WindowFrame::new(Some(true));
+    let window = WindowDefinition { partition_by, order_by, window_frame, reads_row_order: false, time: None };
+    window.create_call(function.into(), vec![value, lit(1_i64)], None, false, false)
+}
+
 /// `name` is `row_number` or `rank`.
 pub(super) fn create_ranking(name: &str, partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
     let window_frame = WindowFrame::new((!order_by.is_empty()).then_some(true));

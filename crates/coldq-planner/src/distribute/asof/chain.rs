@@ -28,7 +28,7 @@ use crate::distribute::cells::{CellScan, PieceRows, SAMPLING_STAGE_COUNT, build_
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::{Distributor, RequiredProperties};
-use crate::physical::asof::{are_shifts_of_one_time, get_right_scan};
+use crate::physical::asof::{are_shifts_of_one_time, can_shift_before_filters, get_right_scan};
 use crate::row_pipeline::{
     RowPipeline, ScanSource, can_substitute, list_columns, project_columns, substitute_all, substitute_columns,
 };
@@ -69,7 +69,8 @@ impl Chain {
     fn append_join(self, node: &AsofJoinExec) -> Result<Option<Self>> {
         let (Self { mut joins, filters, columns: left_columns }, specification) = (self, node.get_specification());
         let left = joins.last().map_or_else(|| Arc::clone(node.get_left()), |join| Arc::clone(join) as Plan);
-        let input_column_count = joins.first().map_or(&left, |join| join.get_left()).schema().fields().len();
+        let input = joins.first().map_or(&left, |join| join.get_left());
+        let input_column_count = input.schema().fields().len();
         let lower_probe = |probe: &Probe| {
             let left_keys = substitute_all(&probe.left_keys, &left_columns)?;
             Ok(Probe { left_keys, left_time: substitute_columns(&probe.left_time, &left_columns)?, ..*probe })
@@ -92,7 +93,8 @@ impl Chain {
             && specification.probes.iter().all(is_probe_compatible)
             && collect_columns(left_time).iter().all(|column| column.index() < input_column_count)
             && are_shifts_of_one_time(first_time.into_iter().chain([left_time]), &left.schema())?
-            && left_columns.iter().chain(&filters).chain([left_time]).all(can_substitute);
+            && left_columns.iter().chain(&filters).chain([left_time]).all(can_substitute)
+            && can_shift_before_filters(left_time, input, &filters)?;
         if !is_compatible {
             return Ok(None);
         }

@@ -1,0 +1,20 @@
+# ASOF joins overflowed in a dropped row, exhausted memory, or tried every price
+
+**Found by** the model that tested the speed changes (SPD1), and the one that tested SQL (SQL2). The third is part of K33.
+
+| ID | Symptom | Cause | Fix |
+|---|---|---|---|
+| SPD1 | `x.time + 5` overflowed in a row that the filter between two joins drops | Fused joins, and chained ones since b2bb417c, compute all times before any filter | They are combined across a filter only if the time's bounds rule out an overflow |
+| SQL2 | Three joins failed with `Resources exhausted` | Each right index could take two thirds of the pool, and none spills | A join above other operators deducts what the pool holds already |
+| K33 | `t.price <> q.price` timed out at 12 s on 2 million rows with 500 prices | Each left row was joined once for each distinct price | The candidates come from a search in time order, among the rows at which the price changes |
+
+**SPD1.** Never combining joins across a filter would end markouts with inner joins, whose match tests are filters. Bounds now pass through windows too. Without known bounds,
+timestamps are still combined across match tests alone, so a finite time within the shift of its type's limit can fail there. Across any other filter, such joins now run separately.
+
+**K33.** The existing search alone would be quadratic in a run of equal prices, and for a NULL left price. Of each run only the farthest row is kept, so one of the two nearest rows passes.
+The query takes 1.8 s of CPU time. With few values the old plan is faster: 2.2 s against 3.1 s for three values, and 0.4 s against 1.0 s for 400 left rows (medians of three runs, release builds, a loaded machine).
+So strings and integers of up to 32 bits keep it, and few-valued `BIGINT`s pay that cost.
+
+**Open.** Other conditions on many right values, and one key beyond memory, remain quadratic (`tests/known_issues/test_resource_issues.py`).
+
+**Test.** `tests/joins/test_asof_chain_guards.py`, `tests/resources/test_join_memory.py` and `tests/joins/test_asof_conditions.py`.
