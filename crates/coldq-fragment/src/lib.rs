@@ -32,7 +32,8 @@ pub use operator::{BatchStream, Operator, OperatorCodec};
 pub use piece_cursor::PieceCursor;
 pub use program::{EncodedProgram, OutputPlan, Program, Specializer, encode_program};
 pub use range_partition::{
-    AssignRanges, EncodedSortKeys, ReadSamples, SampleKeys, SelectBoundaries, decode_sort_keys, encode_sort_keys,
+    AssignRanges, EncodedSortKeys, RangeTies, ReadSamples, SampleKeys, SelectBoundaries, decode_sort_keys,
+    encode_sort_keys,
 };
 pub use relabel::Relabel;
 pub use routing::{Partitioner, Routing};

@@ -18,6 +18,7 @@ use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::collect;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchStream, DecodeContext, EncodeContext, Operator, Plan, compute_key_prefixes, decode_record, encode_record,
@@ -279,9 +280,19 @@ impl Operator for SelectBoundaries {
 #[derive(Debug, Clone)]
 pub struct AssignRanges {
     pub keys: Vec<PhysicalSortExpr>,
-    /// If true, rows whose key equals boundaries take turns among all adjoining ranges. The concatenation of the sorted
-    /// ranges is still sorted, and a frequent key does not overload one task.
-    pub should_spread_ties: bool,
+    pub ties: RangeTies,
+}
+
+/// What becomes of the rows whose key equals boundaries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RangeTies {
+    Together,
+    /// They take turns among all adjoining ranges. The concatenation of the sorted ranges is still sorted, and a frequent
+    /// key does not overload one task.
+    Spread,
+    /// They are spread, and a `UInt32` column precedes the range: twice the number of boundaries below the row's key, plus
+    /// one if the key equals a boundary.
+    Labeled,
 }
 
 struct RangeIndex {
@@ -310,18 +321,24 @@ impl AssignRanges {
         let tied_rows = UInt32Array::from(tied_rows);
         let rows = convert_keys(&index.converter, &take_arrays(&keys, &tied_rows, None)?)?;
         let boundaries = &index.boundaries;
+        let mut labels: Option<Vec<u32>> =
+            (self.ties == RangeTies::Labeled).then(|| ranges.iter().map(|range| 2 * range).collect());
         for (&row_index, row) in std::iter::zip(tied_rows.values(), &rows) {
             let (row_index, start) = (row_index as usize, ranges[row_index as usize] as usize);
             let candidates = &boundaries[start..index.prefix_ends[start]];
             let mut range = start + candidates.partition_point(|boundary| boundary.row() <= row);
-            if self.should_spread_ties && range > start && boundaries[range - 1].row() == row {
+            let mut label = 2 * range;
+            if self.ties != RangeTies::Together && range > start && boundaries[range - 1].row() == row {
                 let first_range = start + candidates.partition_point(|boundary| boundary.row() < row);
                 range = first_range + row_index % (range - first_range + 1);
+                label = 2 * first_range + 1;
             }
             ranges[row_index] = range as u32;
+            labels.iter_mut().for_each(|labels| labels[row_index] = label as u32);
         }
         let mut columns = batch.columns().to_vec();
-        columns.push(Arc::new(UInt32Array::from(ranges)));
+        columns
+            .extend(labels.into_iter().chain([ranges]).map(|values| Arc::new(UInt32Array::from(values)) as ArrayRef));
         Ok(RecordBatch::try_new(Arc::clone(schema), columns)?)
     }
 
@@ -345,7 +362,8 @@ impl Operator for AssignRanges {
 
     fn get_schema(&self, children: &[Plan]) -> Result<SchemaRef> {
         let mut fields = children[0].schema().fields().to_vec();
-        fields.push(Arc::new(Field::new("range_index", DataType::UInt32, false)));
+        let names = (self.ties == RangeTies::Labeled).then_some("range_label").into_iter().chain(["range_index"]);
+        fields.extend(names.map(|name| Arc::new(Field::new(name, DataType::UInt32, false))));
         Ok(Arc::new(Schema::new(fields)))
     }
 
@@ -363,11 +381,11 @@ impl Operator for AssignRanges {
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        encode_record(&(encode_sort_keys(&self.keys, context)?, self.should_spread_ties))
+        encode_record(&(encode_sort_keys(&self.keys, context)?, self.ties))
     }
 
     fn decode(bytes: &[u8], children: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
-        let (keys, should_spread_ties) = decode_record(bytes)?;
-        Ok(Self { keys: decode_sort_keys(keys, &children[0], context)?, should_spread_ties })
+        let (keys, ties) = decode_record(bytes)?;
+        Ok(Self { keys: decode_sort_keys(keys, &children[0], context)?, ties })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{
-    AssignRanges, ExchangeInput, Expression, Operator, Partitioner, Plan, ReadSamples, Routing, SampleKeys,
+    AssignRanges, ExchangeInput, Expression, Operator, Partitioner, Plan, RangeTies, ReadSamples, Routing, SampleKeys,
     SelectBoundaries,
 };
 use coldq_protocol::cost::{MAX_FAN_IN, MAX_WORKER_COUNT};
@@ -183,12 +183,12 @@ impl Distributor {
     }
 
     /// Partitions several relations by the same ranges of their sort keys, whose types and options must agree. Task `i`
-    /// gets keys that precede those of task `i + 1`. Equal keys share a task unless `should_spread_ties`.
+    /// gets keys that precede those of task `i + 1`. Equal keys share a task unless `ties`.
     pub fn partition_by_range(
         &mut self,
         inputs: Vec<(Relation, Vec<PhysicalSortExpr>)>,
         task_count: u32,
-        should_spread_ties: bool,
+        ties: RangeTies,
     ) -> Result<Vec<Fragment>> {
         let producer_count: u32 = inputs.iter().map(|(relation, _)| relation.get_task_count()).sum();
         // Consuming the rows needs about as many tasks as producing them did, at most.
@@ -233,7 +233,7 @@ impl Distributor {
         };
 
         let partition_input = |(relation, keys): (Relation, Vec<PhysicalSortExpr>)| {
-            let assigner = AssignRanges { keys, should_spread_ties };
+            let assigner = AssignRanges { keys, ties };
             let labelled_relation = relation.map_fragments(|fragment| {
                 let plan = assigner.clone().into_plan(vec![Arc::clone(&fragment.plan), Arc::clone(&boundaries)])?;
                 Ok(fragment.extend_in_place(plan, 1.0, 10.0 * EXPRESSION_SECONDS_PER_ROW))

@@ -89,11 +89,13 @@ pub(crate) struct RequiredProperties {
     /// The time that later operators in the same tasks spend on each row. It widens the stage.
     pub seconds_per_row: f64,
     pub preferred_keys: PreferredKeys,
+    /// The first columns by which a later operator sorts the rows. Like `preferred_keys`, they never change a result.
+    pub sort_prefix: [Option<usize>; 4],
 }
 
 impl RequiredProperties {
     pub const fn unordered(seconds_per_row: f64) -> Self {
-        Self { order: RequiredOrder::Any, seconds_per_row, preferred_keys: PreferredKeys::NONE }
+        Self { order: RequiredOrder::Any, seconds_per_row, preferred_keys: PreferredKeys::NONE, sort_prefix: [None; 4] }
     }
 
     pub const SINGLE_TASK_ORDER: Self = Self { order: RequiredOrder::SingleTask, ..Self::unordered(0.0) };
@@ -223,6 +225,7 @@ impl Distributor {
         let child_properties = RequiredProperties {
             seconds_per_row: seconds_per_row + row_fraction * required.seconds_per_row,
             preferred_keys: required.preferred_keys.map_to_input(&source_columns),
+            sort_prefix: required.sort_prefix.map(|index| *source_columns.get(index?)?),
             ..required
         };
         self.distribute(child, child_properties)?.map_fragments(|fragment| {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::Plan;
+use coldq_fragment::RangeTies;
 use coldq_operators::window::get_window_expressions;
 use coldq_protocol::schedule::MAX_UNMEASURED_TASK_COUNT;
 use datafusion::error::Result;
@@ -14,7 +15,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 
 use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::exchange::KEEP_ROWS;
-use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::relation::{Fragment, Relation, list_sort_columns};
 use crate::distribute::top_rows::limit_scan_to_top_rows;
 use crate::distribute::{Distributor, RequiredOrder, RequiredProperties};
 use crate::statistics::estimate_unnest_factor;
@@ -53,7 +54,14 @@ impl Distributor {
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&sort.input().schema()));
         let relation = match self.scan_sort_input_in_cells(sort, required)? {
             Some(relation) => relation,
-            None => self.distribute(sort.input(), RequiredProperties::unordered(transfer_seconds))?,
+            None => {
+                let columns = list_sort_columns(ordering);
+                let sort_prefix = std::array::from_fn(|index| Some(columns.get(index)?.0));
+                self.distribute(
+                    sort.input(),
+                    RequiredProperties { sort_prefix, ..RequiredProperties::unordered(transfer_seconds) },
+                )?
+            }
         };
         let sort_each_task = |fragment: Fragment| {
             let plan = add_sort(Arc::clone(&fragment.plan), ordering.clone())?;
@@ -79,7 +87,7 @@ impl Distributor {
         let is_worth_partitioning =
             task_count > 1 && (may_be_large || sort_seconds > 2.0 * self.cost_model.stage_latency_seconds);
         let fragment = if may_partition && is_worth_partitioning {
-            self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, true)?.remove(0)
+            self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, RangeTies::Spread)?.remove(0)
         } else {
             self.gather(relation, KEEP_ROWS)?
         };

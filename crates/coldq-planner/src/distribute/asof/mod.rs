@@ -38,7 +38,7 @@ use crate::distribute::{Distributor, RequiredProperties};
 use crate::physical::asof::get_right_scan;
 use crate::row_pipeline::ScanSource;
 use crate::time_bounds::split_shift;
-use coldq_fragment::{Expression, Plan};
+use coldq_fragment::{Expression, Plan, RangeTies};
 use coldq_operators::asof::{AsofJoinExec, AsofSideOutputExec, AsofSpecification, JoinMode, OutputColumn, SideOutput};
 use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange};
 use datafusion::error::Result;
@@ -413,7 +413,7 @@ impl Distributor {
             (rows.right, create_ordering(&specification.right_keys, &specification.right_time)),
         ];
         let cells = self
-            .partition_by_range(inputs, task_count, false)?
+            .partition_by_range(inputs, task_count, RangeTies::Together)?
             .try_into()
             .expect("there is one fragment for each input");
         self.join_exchanged_cells(join, cells, join.key_count + f64::from(task_count))

@@ -47,13 +47,15 @@ pub(super) struct CellWindows<'a> {
     pub node: &'a Plan,
     pub keys: &'a [Expression],
     pub ordering: &'a [PhysicalSortExpr],
-    /// The order of peers. Cells do not divide those.
+    /// The order of peers. Only [`super::ranges`] divides those.
     pub tie_breakers: Vec<PhysicalSortExpr>,
     pub functions: Vec<(&'a Arc<dyn WindowExpr>, Method)>,
     /// The estimated number of partitions.
     pub key_count: f64,
     /// True if a window above can continue in the same tasks, given the columns that [`super::chain`] describes.
     pub should_number_rows: bool,
+    /// True if the last of `keys` is a label of [`super::ranges`], which divides a partition into consecutive parts.
+    pub has_label_key: bool,
 }
 
 impl<'a> CellWindows<'a> {
@@ -87,6 +89,7 @@ impl<'a> CellWindows<'a> {
             functions: windows.iter().map(classify_window).collect::<Option<_>>()?,
             key_count,
             should_number_rows: false,
+            has_label_key: false,
         })
     }
 

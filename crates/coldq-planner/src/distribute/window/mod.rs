@@ -4,6 +4,7 @@ mod across_cells;
 mod chain;
 mod long_frames;
 mod overlap;
+mod ranges;
 mod small_inputs;
 mod summary;
 mod superseded_rows;
@@ -37,7 +38,7 @@ use crate::distribute::cells::{
 };
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::preferred_keys::PreferredKeys;
-use crate::distribute::relation::{Fragment, Relation, list_sort_columns};
+use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::{add_required_sorts, find_window_sort};
 use crate::distribute::{Distributor, RequiredProperties};
 
@@ -60,6 +61,7 @@ struct Window<'a> {
     totals: Option<Totals<'a>>,
     /// Those of the node's parent.
     preferred_keys: PreferredKeys,
+    sort_prefix: [Option<usize>; 4],
 }
 
 impl Distributor {
@@ -115,6 +117,7 @@ impl Distributor {
             cell_windows: CellWindows::classify(node, windows, key_count),
             totals: Totals::detect(node, windows, key_count),
             preferred_keys: required.preferred_keys,
+            sort_prefix: required.sort_prefix,
         })
     }
 
@@ -190,11 +193,7 @@ impl Distributor {
                 return self.keep_input_cells(windows, relation, &router);
             }
             if should_sample {
-                let sort_keys = windows.get_sort_keys();
-                let order = Some(list_sort_columns(&sort_keys)).filter(|order| order.len() == sort_keys.len());
-                let mut rows = self.partition_by_range(vec![(relation, sort_keys)], task_count, false)?.remove(0);
-                rows.order = order.unwrap_or_default();
-                return self.compute_across_cells(windows, CellInput::from_exchange(rows, key_count));
+                return self.compute_in_ranges(windows, relation, task_count, &window.sort_prefix);
             }
         }
         let input = if is_partitioned {

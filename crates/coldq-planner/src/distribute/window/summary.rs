@@ -17,7 +17,9 @@ use datafusion::functions_window::nth_value::{first_value_udwf, last_value_udwf}
 use datafusion::functions_window::rank::dense_rank_udwf;
 use datafusion::logical_expr::WindowFrameBound::{self, Following, Preceding};
 use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameUnits, WindowFunctionDefinition};
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Literal, is_not_null, is_null, lit};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, Column, Literal, is_not_null, is_null, lit,
+};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -119,7 +121,7 @@ impl Summary {
             WindowCall::RowNumber | WindowCall::Rank => {
                 (Span::Earlier, create_function(count_udaf().into(), vec![lit(1_i64)]), Merge::Count)
             }
-            // Cells do not divide peers.
+            // Cells divide peers only by labels.
             WindowCall::DenseRank => {
                 (Span::Earlier, create_function(dense_rank_udwf().into(), Vec::new()), Merge::Count)
             }
@@ -320,9 +322,11 @@ struct WindowBuilder<'a> {
 }
 
 impl WindowBuilder<'_> {
-    fn add_call(&mut self, function: PartFunction, ignores_nulls: bool, frame: WindowFrame) -> Result<()> {
+    /// Returns the call's column in the window node.
+    fn add_call(&mut self, function: PartFunction, ignores_nulls: bool, frame: WindowFrame) -> Result<Expression> {
         let (PartFunction { definition, arguments, filter }, name) = (function, format!("result_{}", self.calls.len()));
         let (frame, schema) = (Arc::new(frame), self.input.schema());
+        let column = Arc::new(Column::new(&name, schema.fields().len() + self.calls.len()));
         let call = create_window_expr(
             &definition,
             name,
@@ -336,7 +340,7 @@ impl WindowBuilder<'_> {
             filter,
         );
         self.calls.push(call?);
-        Ok(())
+        Ok(column)
     }
 
     /// Returns the window node, and the columns of its calls.
@@ -358,16 +362,43 @@ impl WindowBuilder<'_> {
     }
 }
 
+/// Adds the calls that merge the counts `value` of the parts before a label, and returns the seed of `call` from their results.
+/// Several parts have one label only if all their rows are peers.
+fn add_label_calls(window: &mut WindowBuilder<'_>, call: &dyn WindowExpr, value: Expression) -> Result<Expression> {
+    let apply = |left, operator, right| Arc::new(BinaryExpr::new(left, operator, right)) as Expression;
+    let mut add_call = |definition, arguments, end| {
+        let frame = WindowFrame::new_bounds(WindowFrameUnits::Range, Preceding(ScalarValue::Int64(None)), end);
+        let result = window.add_call(PartFunction { definition, arguments, filter: None }, false, frame)?;
+        Result::<_>::Ok(Arc::new(CastExpr::new(result, DataType::Int64, None)) as Expression)
+    };
+    let (sum, last_peer) = (AggregateId::Sum.get_function().into(), WindowFrameBound::CurrentRow);
+    let total = match WindowCall::parse(call) {
+        Some(WindowCall::Rank) => return add_call(sum, vec![value], Preceding(1_i64.into())),
+        // Each label counts once, and then each part with its further values.
+        Some(WindowCall::DenseRank) => apply(
+            add_call(dense_rank_udwf().into(), Vec::new(), last_peer.clone())?,
+            Operator::Plus,
+            add_call(sum, vec![apply(Arc::clone(&value), Operator::Minus, lit(1_i64))], last_peer)?,
+        ),
+        _ => add_call(sum, vec![Arc::clone(&value)], last_peer)?,
+    };
+    Ok(apply(total, Operator::Minus, value))
+}
+
 /// Replaces each part's summaries by those of the parts in their spans, without the part itself unless that is all.
 fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Result<Plan> {
     let summaries = list_summaries(windows);
     let mut keys = list_columns(&parts.schema());
     let task_index = keys.pop().expect("the task index is the last column");
     let values = keys.split_off(keys.len() - summaries.len());
-    let ordering = [PhysicalSortExpr::new(Arc::clone(&task_index), SortOptions::new(is_reversed, false))];
+    let (partition_keys, label) = keys.split_at(keys.len() - usize::from(windows.has_label_key));
+    let ordering = [match label {
+        [label] => PhysicalSortExpr::new_default(Arc::new(CastExpr::new(Arc::clone(label), DataType::Int64, None))),
+        _ => PhysicalSortExpr::new(Arc::clone(&task_index), SortOptions::new(is_reversed, false)),
+    }];
     let mut window =
-        WindowBuilder { input: parts, keys: &keys, ordering: &ordering, tie_breakers: &[], calls: Vec::new() };
-    let mut state_columns = Vec::new();
+        WindowBuilder { input: parts, keys: partition_keys, ordering: &ordering, tie_breakers: &[], calls: Vec::new() };
+    let (mut state_columns, mut merged_values) = (Vec::new(), Vec::new());
     for (column_index, (call, summary), value) in izip!(keys.len().., &summaries, values.clone()) {
         let definition = match summary.merge {
             Merge::States => {
@@ -380,18 +411,19 @@ fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Res
         let is_count = summary.merge == Merge::Count;
         let value = if is_count { Arc::new(CastExpr::new(value, DataType::Int64, None)) } else { value };
         let (start, end) = match summary.span {
+            Span::Earlier if windows.has_label_key => {
+                merged_values.push(add_label_calls(&mut window, call.as_ref(), value)?);
+                continue;
+            }
             Span::Earlier => (Preceding(ScalarValue::UInt64(None)), Preceding(1_u64.into())),
             Span::Later => (Following(1_u64.into()), Following(ScalarValue::UInt64(None))),
             Span::All => (Preceding(ScalarValue::UInt64(None)), Following(ScalarValue::UInt64(None))),
         };
         let function = PartFunction { definition, arguments: vec![value], filter: None };
-        window.add_call(
-            function,
-            summary.ignores_nulls(),
-            WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end),
-        )?;
+        let frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end);
+        merged_values.push(window.add_call(function, summary.ignores_nulls(), frame)?);
     }
-    let (mut plan, merged_values) = window.build_plan()?;
+    let (mut plan, _) = window.build_plan()?;
     if !state_columns.is_empty() {
         plan = MergeStates { key_count: keys.len(), state_columns }.into_plan(vec![plan])?;
     }
@@ -417,7 +449,10 @@ impl Distributor {
             input.rows.clone().extend(summarize_parts(windows, input)?, row_fraction, AGGREGATE_SECONDS_PER_ROW, &[]);
         let task_count =
             self.cost_model.choose_consumer_count(parts.byte_count, parts.row_count * SORT_SECONDS_PER_ROW);
-        let keys = list_columns(&parts.plan.schema()).into_iter().take(windows.keys.len()).collect_vec();
+        let keys = list_columns(&parts.plan.schema())
+            .into_iter()
+            .take(windows.keys.len() - usize::from(windows.has_label_key))
+            .collect_vec();
         let parts =
             self.partition_by_hash(parts.into(), &keys, task_count.min(windows.key_count as u32).max(1), KEEP_ROWS)?;
         let plan = merge_parts(windows, Arc::clone(&parts.plan), input.is_reversed)?;

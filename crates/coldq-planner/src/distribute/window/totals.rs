@@ -154,7 +154,9 @@ impl Distributor {
         required: RequiredProperties,
     ) -> Result<Option<Relation>> {
         let Some(groups) = self.aggregate_second_scan(totals, required)? else { return Ok(None) };
-        let required = RequiredProperties::unordered(JOIN_PROBE_SECONDS_PER_ROW + required.seconds_per_row);
+        let seconds_per_row = JOIN_PROBE_SECONDS_PER_ROW + required.seconds_per_row;
+        let required =
+            RequiredProperties { sort_prefix: required.sort_prefix, ..RequiredProperties::unordered(seconds_per_row) };
         let relation = self.distribute(totals.node.children()[0], required)?;
         self.join_totals(totals, relation, &groups).map(Some)
     }

@@ -1,0 +1,21 @@
+"""Known issues: a band aggregate that lists its pairs, and tied rows that stay in one task."""
+
+import pytest
+
+from tests.support.parquet_files import add_files
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the slots of a band aggregate have 64-bit times")
+def test_aggregate_over_a_band_on_a_wide_number_lists_no_pairs(cloud):
+    rows = "(SELECT i, i::HUGEINT AS volume FROM range(20000) r(i))"
+    sql = f"SELECT a.i, count(*) FROM {rows} a JOIN {rows} b ON b.volume BETWEEN a.volume - 9 AND a.volume GROUP BY 1"
+    assert "BandAggregateExec" in cloud.run_command("query", f"EXPLAIN {sql}").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running sum up to the last peer has no labels")
+def test_rows_that_tie_in_a_running_sum_are_shared_by_tasks(cloud, tmp_path):
+    row_count = 200_000
+    sizes = [100 if index % 4 else index for index in range(row_count)]
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"size": sizes}})
+    stages = cloud.run_query("SELECT sum(size) OVER (ORDER BY size) FROM t", worker_count=8).statistics["stages"]
+    assert max(stage["max_task_output_row_count"] for stage in stages if "window" in stage["label"]) < row_count / 2
