@@ -10,15 +10,9 @@ interfaces (AWS) and the clients (CLI, CON), and the causes are theirs. Each has
 | FIL6 | A `LIMIT` on CSV files is priced as a whole scan | It ignores the limit too | the same |
 | FIL7 | An archived CSV file fails after the launch | Only Parquet scans are checked | the same |
 | FIL8 | An empty CSV file fails a pattern | Every file must have a header | the same |
-| LIM1, SQL7 | A sliding quantile takes quadratic time | Large frames, calendar offsets and non-integer keys collect each row's frame | `test_quantile_issues.py` |
 | LIM3 | A join on a unique key is refused for its cost | An overflowed dictionary's length is taken for the distinct count | `test_plan_issues.py` |
 | LIM12 | A guarded cast fails in a band | The rewrite evaluates it before the `OR` | the same |
 | LIM13 | An aggregate of a join on a time bucket lists every pair | No aggregate moves below an equi-join | the same |
-| LIM14 | Tied ranks run in one task | Ranges never divide peers | the same |
-| SQL4 | A band on a wide decimal compares all pairs | Bounds of over 18 digits get no band join | the same |
-| SQL5 | A band aggregate lists its pairs | The rewrite accepts only fixed shifts of one right time | the same |
-| SQL2 | Three ASOF joins exhaust the memory | Right indexes are never spilled, and may take the whole pool | `test_worker_memory_issues.py` |
-| SQL6 | A band aggregate of long strings exhausts the memory | A pass is sized for 32 bytes in each state column | the same |
 | LIM6 | Planning hundreds of columns takes minutes | DataFusion hashes one large `CASE` repeatedly | `test_client_limit_issues.py` |
 | LIM7 | 999 `EXCEPT` operands abort the client | A recursion does not grow its stack | the same |
 | LIM8 | A doubling struct type aborts the client | Only a type's depth is limited | the same |
