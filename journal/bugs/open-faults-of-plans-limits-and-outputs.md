@@ -17,5 +17,4 @@ interfaces (AWS) and the clients (CLI, CON), and the causes are theirs. Each has
 | LIM7 | 999 `EXCEPT` operands abort the client | A recursion does not grow its stack | the same |
 | LIM8 | A doubling struct type aborts the client | Only a type's depth is limited | the same |
 | LIM9 | A local CSV file with 200,000 columns aborts the client | The Parquet writer allocates 74 kB for each | the same |
-| LIM17 | Megabytes of column names fail the launch | Invocations carry the schemas | the same |
 | CLI15 | A large local table delays a timeout and Ctrl-C | It is encoded synchronously | the same |

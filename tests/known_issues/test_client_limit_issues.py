@@ -2,7 +2,6 @@
 
 import subprocess
 import sys
-from random import Random
 
 import pytest
 
@@ -72,16 +71,6 @@ def test_local_csv_file_with_very_many_columns_does_not_abort_the_client(cloud, 
     path.write_text(",".join(f"c{index}" for index in range(column_count)) + "\n" + ",".join(["7"] * column_count))
     options = ["--table", f"t={path}", "--timeout=10m"]
     assert_succeeded_or_refused(run_limited_query(cloud, "SELECT count(*) FROM t", *options))
-
-
-@mark_issue("each invocation contains the stages' schemas, so its size has no bound")
-def test_columns_with_long_names_do_not_exceed_the_payload_limit(cloud, tmp_path):
-    random = Random(0)
-    columns = {f"c{random.randbytes(100_000).hex()}": [1] for _ in range(50)}
-    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": columns})
-    process = cloud.run_command("query", "FROM t", "--timeout=5m", check=False)
-    assert_succeeded_or_refused(process)
-    assert "RequestTooLargeException" not in process.stderr, process.stderr
 
 
 @mark_issue("a local table is encoded without a check for a signal or the deadline")

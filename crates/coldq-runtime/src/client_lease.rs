@@ -11,11 +11,11 @@ use bytes::Bytes;
 use coldq_aws::CloudError;
 use coldq_protocol::Usage;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::call_log::{CallSummary, ResponseTimes};
 use crate::failure_detector::START_TIMEOUT;
-use crate::plan::Role;
+use crate::plan::{MAX_COORDINATOR_COUNT, Role};
 use crate::query::Query;
 use crate::usage_ledger::project_client_usage;
 
@@ -31,7 +31,13 @@ const SINGLE_WORKER_CHECK_DELAY: Duration = Duration::from_millis(2500);
 const LEASE_MARGIN: Duration = Duration::from_secs(1);
 /// Added if the store throttles the reader, and so probably the client.
 const THROTTLED_LEASE_MARGIN: Duration = Duration::from_secs(5);
+/// A renewal is seen at most this late, and the loss of the client is noticed as much later.
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const ENQUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+/// It outlasts the calls of a claim's holder, and its check for their heartbeat.
+const WATCHDOG_CLAIM_DURATION: Duration = Duration::from_secs(7);
+/// The client and each coordinator may be lost while it holds one.
+const MAX_WATCHDOG_CLAIM_COUNT: u32 = 1 + MAX_COORDINATOR_COUNT;
 
 pub fn compute_renewal_interval(query_age: Duration) -> Duration {
     (query_age / 3).clamp(Duration::from_secs(2), Duration::from_secs(10))
@@ -89,35 +95,70 @@ impl Query {
         Ok((Usage::sum_scaled(&[(usage, 1.0), (later_usage, 1.0), (earlier_usage, -1.0)]), calls))
     }
 
-    /// Returns once the query has a watchdog, or another process is invoking one.
+    /// Returns once the query has a watchdog, or [`MAX_WATCHDOG_CLAIM_COUNT`] callers of one were lost.
     pub async fn replace_lost_client(&self) {
-        let first_delay = if self.plan.worker_count == 1 { SINGLE_WORKER_CHECK_DELAY } else { FIRST_CHECK_DELAY };
-        let (mut delay, mut lease, mut is_margin_added) = (first_delay, None, false);
-        loop {
-            sleep(delay).await;
-            let Ok(stored) = self.platform.find_object(&self.plan.locate_client_lease(), None).await else { continue };
-            let stored = stored.map(|stored| stored.body);
-            if stored != lease {
-                delay = stored
-                    .as_deref()
-                    .map_or(Duration::ZERO, |body| compute_renewal_interval(decode_lease(body).0.query_age))
-                    + LEASE_MARGIN;
-                (lease, is_margin_added) = (stored, false);
-            } else if !is_margin_added && self.platform.measure_usage().throttled_request_count > 0 {
-                (delay, is_margin_added) = (THROTTLED_LEASE_MARGIN, true);
-            } else {
-                break;
-            }
-        }
+        self.wait_for_lease_expiry().await;
         self.is_client_lost.store(true, Ordering::Relaxed);
-        while self.enqueue_watchdog().await.is_err() {
-            sleep(ENQUEUE_TIMEOUT).await;
+        let (mut generation, mut previous_claim) = (0, None);
+        while generation < MAX_WATCHDOG_CLAIM_COUNT {
+            match self.enqueue_watchdog(generation).await {
+                Ok(true) => return,
+                Ok(false) => {}
+                Err(_) => {
+                    sleep(ENQUEUE_TIMEOUT).await;
+                    continue;
+                }
+            }
+            // The holder of a claim deletes it if its call fails, and empties it if the launcher accepts the call.
+            let location = self.plan.locate_watchdog_claim(generation);
+            let claim = self.platform.find_object(&location, None).await.ok().flatten().map(|stored| stored.body);
+            let is_abandoned = claim.is_some() && claim == previous_claim;
+            if claim.as_ref().is_some_and(Bytes::is_empty)
+                || is_abandoned && self.check_watchdog_has_started(generation, ENQUEUE_TIMEOUT).await
+            {
+                return;
+            } else if is_abandoned {
+                generation += 1;
+            } else {
+                previous_claim = claim;
+                sleep(WATCHDOG_CLAIM_DURATION).await;
+            }
         }
     }
 
-    /// Invokes the query's first watchdog, unless another process does.
-    pub async fn enqueue_watchdog(&self) -> Result<(), CloudError> {
+    async fn wait_for_lease_expiry(&self) {
+        let first_delay = if self.plan.worker_count == 1 { SINGLE_WORKER_CHECK_DELAY } else { FIRST_CHECK_DELAY };
+        let (mut expires_at, mut lease, mut is_margin_added) = (Instant::now() + first_delay, None, false);
+        let mut check_at = expires_at;
+        loop {
+            sleep_until(check_at).await;
+            let read_at = Instant::now();
+            check_at = read_at + LEASE_CHECK_INTERVAL;
+            let Ok(stored) = self.platform.find_object(&self.plan.locate_client_lease(), None).await else { continue };
+            let stored = stored.map(|stored| stored.body);
+            if stored != lease {
+                let interval = stored.as_deref().map(|body| compute_renewal_interval(decode_lease(body).0.query_age));
+                expires_at = Instant::now() + interval.unwrap_or_default() + LEASE_MARGIN;
+                (lease, is_margin_added) = (stored, false);
+            } else if read_at >= expires_at {
+                if is_margin_added || self.platform.measure_usage().throttled_request_count == 0 {
+                    return;
+                }
+                (expires_at, is_margin_added) = (Instant::now() + THROTTLED_LEASE_MARGIN, true);
+            }
+            check_at = expires_at.min(Instant::now() + LEASE_CHECK_INTERVAL);
+        }
+    }
+
+    /// Invokes a watchdog of `generation`. Returns false if another process has claimed that call.
+    pub async fn enqueue_watchdog(&self, generation: u32) -> Result<bool, CloudError> {
         let last_call_time = Instant::now() + ENQUEUE_TIMEOUT;
-        self.enqueue_worker(0, 0, Role::Watchdog, Some(last_call_time), last_call_time + START_TIMEOUT).await
+        let deadline = last_call_time + START_TIMEOUT;
+        let is_own = self.enqueue_worker(0, generation, Role::Watchdog, Some(last_call_time), deadline).await?;
+        if is_own {
+            // A watchdog that waits in the launcher's queue has no heartbeat.
+            self.scratch.write_object(&self.plan.locate_watchdog_claim(generation), Vec::new()).await.ok();
+        }
+        Ok(is_own)
     }
 }

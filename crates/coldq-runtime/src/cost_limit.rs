@@ -1,10 +1,13 @@
 //! Stops a query whose cost exceeds its limit. The client and every coordinator check it.
 //!
-//! No check depends on a response: while a census is pending, the cost grows at the rate of the previous one, or else at
-//! that of all planned workers. A slow store also delays the workers' exit, so the query is stopped that much earlier.
+//! A coordinator's check does not depend on a census: while one is pending, the cost grows at the rate of the previous one,
+//! or else at that of all planned workers. A slow store also delays the workers' exit, so the query is stopped that much
+//! earlier.
+//!
+//! An outage is no evidence of spending, and no outcome can be committed during one. So a process that gets no response
+//! takes a new census once it does. A client relies only on a census, since its link may be what is slow.
 
 use std::future::pending;
-use std::pin::pin;
 use std::time::Duration;
 
 use coldq_protocol::cost::MAX_WORKER_COUNT;
@@ -27,6 +30,11 @@ const FIRST_CENSUS_AGE: Duration = Duration::from_secs(5);
 const CENSUS_AGE_FACTOR: f64 = 1.5;
 /// A longer census shows that the store is overloaded.
 const MAX_NORMAL_CENSUS_DURATION: Duration = Duration::from_secs(1);
+/// A census is discarded if this many waits of [`MAX_NORMAL_CENSUS_DURATION`] in a row had no response of the store.
+const MIN_OUTAGE_WAIT_COUNT: u32 = 3;
+/// A client discards a longer census, whose listing lacks the latest commits. A coordinator waits this long for the one
+/// that follows an outage.
+const MAX_CENSUS_DURATION: Duration = Duration::from_secs(4);
 /// Workers that get no answer from the store for this long exit by themselves.
 const MAX_STOP_DELAY: Duration = Duration::from_secs(10);
 /// A worker exits after two round trips: its poll for the outcome, and the deletion of its last writes.
@@ -37,6 +45,9 @@ const MAX_STOP_COST_FRACTION: f64 = 0.2;
 /// The requests of the last census and of the diagnosis, which exceed 2 s of a narrow query's spending.
 const STOP_REQUEST_DOLLARS: f64 = 0.0001;
 const MAX_STOP_REQUEST_FRACTION: f64 = 0.03;
+
+/// A census sees task calls and helpers only through their callers' heartbeats, and so about this much later.
+const CALL_RESERVE_SECONDS: f64 = 1.0;
 
 const REPLACEMENT_COST_FACTOR: u32 = 3;
 /// The fraction of the cost limit that the helpers of underestimated tasks may spend in a second.
@@ -50,6 +61,8 @@ struct CostSample {
     dollars_per_second: f64,
     planned_worker_count: u32,
     running_coordinator_count: u32,
+    /// The running task calls and helpers beyond the planned workers.
+    running_call_count: u32,
     /// From the outcome until the workers exit. Their requests can be slow while those of the checking process are not.
     stop_delay: Duration,
 }
@@ -101,7 +114,9 @@ impl Query {
             sleep(CHECK_INTERVAL).await;
             let (own_usage, age) = (measure_own_usage(), self.get_age());
             let own_rate = (own_usage.compute_cost_dollars() / own_usage.worker_seconds).max(compute_worker_rate(1));
-            let max_rate = get_rate(&sample).max(own_rate * f64::from(self.plan.count_workers())) * RATE_MARGIN_FACTOR;
+            let max_rate = get_rate(&sample)
+                .max(own_rate * f64::from(self.plan.count_workers().max(self.plan.get_width())))
+                * RATE_MARGIN_FACTOR;
             // Helpers can multiply the rate at any time.
             let max_rate =
                 max_rate.max(compute_worker_rate(self.count_affordable_helpers().min(MAX_WORKER_COUNT)) * 2.0);
@@ -111,10 +126,25 @@ impl Query {
             } else if fixed_dollars + sample.dollars + max_rate * projected_time.as_secs_f64() <= limit_dollars {
                 continue;
             }
-            let (mut census, started_at) = (pin!(self.wait_for_census()), Instant::now());
-            let mut is_pending = true;
+            let (mut census, mut started_at) = (Box::pin(self.wait_for_census()), Instant::now());
+            let (mut is_pending, mut silent_count, mut follows_outage) = (true, 0, false);
             while is_pending {
-                if let Ok(census) = timeout(MAX_NORMAL_CENSUS_DURATION, &mut census).await {
+                let response_counts = self.platform.count_responses();
+                let result = timeout(MAX_NORMAL_CENSUS_DURATION, &mut census).await;
+                if result.is_err() && self.platform.count_responses() == response_counts {
+                    silent_count += 1;
+                    continue;
+                }
+                let is_overdue = started_at.elapsed() > MAX_CENSUS_DURATION;
+                if std::mem::take(&mut silent_count) >= MIN_OUTAGE_WAIT_COUNT
+                    || is_overdue && coordinator_index.is_none()
+                {
+                    (census, started_at, follows_outage) = (Box::pin(self.wait_for_census()), Instant::now(), true);
+                    continue;
+                } else if result.is_err() && (coordinator_index.is_none() || follows_outage && !is_overdue) {
+                    continue;
+                }
+                if let Ok(census) = result {
                     let dollars = census.usage.compute_cost_dollars().max(own_usage.compute_cost_dollars());
                     let age = self.get_age();
                     let stop_delay = (census.measure_request_delay() * STOP_REQUEST_DELAY_COUNT).min(MAX_STOP_DELAY);
@@ -132,6 +162,7 @@ impl Query {
                         dollars_per_second,
                         planned_worker_count: self.plan.count_workers(),
                         running_coordinator_count: census.running_worker_count.min(self.plan.count_coordinators()),
+                        running_call_count: census.running_worker_count.saturating_sub(self.plan.count_workers()),
                         stop_delay,
                     };
                     is_pending = false;
@@ -144,8 +175,9 @@ impl Query {
                     .max(rate * census_delay.min(MAX_STOP_DELAY).as_secs_f64() / 2.0);
                 // Nothing shows that any worker ran before this process did.
                 let unobserved_time = self.get_age().saturating_sub(sample.age.max(first_age)).min(HEARTBEAT_TIMEOUT);
-                let exit_dollars =
-                    COORDINATOR_EXIT_USAGE.compute_cost_dollars() * f64::from(sample.running_coordinator_count);
+                let exit_dollars = COORDINATOR_EXIT_USAGE.compute_cost_dollars()
+                    * f64::from(sample.running_coordinator_count)
+                    + compute_worker_rate(sample.running_call_count) * CALL_RESERVE_SECONDS;
                 let dollars =
                     fixed_dollars + exit_dollars + sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
                 if dollars > limit_dollars {

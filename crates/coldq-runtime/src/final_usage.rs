@@ -64,6 +64,7 @@ impl WorkerCensus {
         let young_usages = Vec::from_iter(young_usages.filter(|usage| usage.worker_seconds < MAX_UNRECORDED_SECONDS));
         let young_weight = 1.0 / young_usages.len() as f64;
         let young_usage = Usage::sum_scaled(&Vec::from_iter(young_usages.iter().map(|&usage| (usage, young_weight))));
+        let has_waves = plan.phases.list_phases().any(|phase| phase.has_waves());
         let mut parts = vec![(self.usage, 1.0), (project_fixed_usage(query), 1.0)];
         for invocation in &self.invocations {
             let &InvocationEstimate { worker_index, generation, start_ms, weight, .. } = invocation;
@@ -84,13 +85,13 @@ impl WorkerCensus {
                 usage = take_maximum(&LATE_START_USAGE.add_scaled(&OVERDUE_USAGE, seconds), &young_usage);
                 running_count = (seconds > 0.0).into();
             }
-            let exit_usage = if worker_index < plan.count_coordinators() {
-                COORDINATOR_EXIT_USAGE
-            } else {
-                let seconds = query.get_outcome_poll_interval().as_secs_f64() / 2.0 + COMMIT_AND_EXIT_SECONDS;
-                Usage::default().add_scaled(&OVERDUE_USAGE, seconds)
-            };
+            let seconds = query.get_outcome_poll_interval().as_secs_f64() / 2.0 + COMMIT_AND_EXIT_SECONDS;
+            let worker_exit_usage = Usage::default().add_scaled(&OVERDUE_USAGE, seconds);
+            let exit_usage =
+                if worker_index < plan.count_coordinators() { COORDINATOR_EXIT_USAGE } else { worker_exit_usage };
             parts.extend([(usage, weight), (invocation.usage, -weight), (exit_usage, weight * running_count.min(1.0))]);
+            // Task calls learn of the outcome as workers do.
+            parts.extend(has_waves.then_some((worker_exit_usage, weight * (running_count - 1.0).max(0.0))));
         }
         if plan.is_only_worker_raced() && self.invocations.iter().all(|invocation| invocation.start_ms.is_none()) {
             parts.push((young_usage, SINGLE_WORKER_DUPLICATE_USAGE_FRACTION));

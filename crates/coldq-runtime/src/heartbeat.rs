@@ -12,7 +12,7 @@ use coldq_protocol::Usage;
 use serde::{Deserialize, Serialize};
 
 use crate::call_log::CallSummary;
-use crate::plan::{SECONDARY_GROUP, TaskId};
+use crate::plan::{SECONDARY_GROUP, TASK_GROUP, TaskId};
 use crate::query::Query;
 use crate::scratch::NONCE_LENGTH;
 
@@ -111,6 +111,9 @@ pub struct Heartbeat {
     /// Set for a watchdog, a helper, and an invocation whose worker and generation another one has too. Only the census reads
     /// their heartbeats.
     pub secondary_id: Option<u32>,
+    /// True for a task call of the worker, which has a `secondary_id` too. Its usage lacks its own duration, which the
+    /// worker records.
+    pub is_task_call: bool,
     pub state: WorkerState,
     pub etag: String,
     pub modified_unix_ms: u64,
@@ -182,10 +185,13 @@ impl Query {
     pub async fn list_heartbeats_under(&self, prefix: &ObjectLocation) -> Result<Vec<Heartbeat>, CloudError> {
         let heartbeats = self.platform.list_objects(prefix).await?.into_iter().filter_map(|object| {
             let mut numbers = object.key.rsplit('.').map(|number| number.parse().ok());
+            let group = object.key.rsplit('.').nth(3);
+            let is_task_call = group == Some(TASK_GROUP);
             Some(Heartbeat {
                 generation: numbers.next()??,
                 worker_index: numbers.next()??,
-                secondary_id: numbers.next()?.filter(|_| object.key.rsplit('.').nth(3) == Some(SECONDARY_GROUP)),
+                secondary_id: numbers.next()?.filter(|_| is_task_call || group == Some(SECONDARY_GROUP)),
+                is_task_call,
                 state: decode_state(object.size),
                 modified_unix_ms: object.modified_unix_ms,
                 etag: object.etag,
@@ -212,6 +218,9 @@ impl Query {
     ) -> Result<Option<(WorkerState, HeartbeatBody)>, CloudError> {
         let &Heartbeat { worker_index, generation, secondary_id, .. } = heartbeat;
         match secondary_id {
+            Some(id) if heartbeat.is_task_call => {
+                self.read_heartbeat_at(&self.plan.locate_task_heartbeat(id, worker_index, generation)).await
+            }
             Some(id) => {
                 self.read_heartbeat_at(&self.plan.locate_secondary_heartbeat(id, worker_index, generation)).await
             }
@@ -219,7 +228,7 @@ impl Query {
         }
     }
 
-    async fn read_heartbeat_at(
+    pub async fn read_heartbeat_at(
         &self,
         location: &ObjectLocation,
     ) -> Result<Option<(WorkerState, HeartbeatBody)>, CloudError> {

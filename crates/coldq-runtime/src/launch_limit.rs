@@ -10,11 +10,12 @@
 //! | First replacement of a worker | The heartbeat of generation 1 | W |
 //! | Further replacement of a coordinator | The heartbeat of its generation | 3 x 15 |
 //! | The same of a parent of planned waves | The same | W x 15 |
-//! | Any other replacement | That, and a permit | W / 4 + 16 |
-//! | Helper | A permit for every four, and one second call | 5 x (W / 4 + 8) |
+//! | Any other replacement | That, and a permit | W / 4 + 15 |
+//! | Helper | A permit for every four calls, and one backup | 5 x (W / 4 + 8) |
 //! | Helper of an underestimated task or a slow worker, or in waves | The same | 5 x 128 |
 //!
-//! In a phase with waves, W counts only the parents. Each generation of a parent claims its queue, and then makes one call
+//! In a phase with waves, W counts only the parents. Each generation of a parent, and each of the launcher's
+//! retries of one, claims its queue, and then makes one call
 //! for each missing task, and those of its [`RetryBudget`].
 //!
 //! A worker that reaches the function's time limit has one more replacement. A call that fails is repeated with the same
@@ -27,6 +28,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 
+use crate::failure_detector::START_TIMEOUT;
 use crate::plan::Phase;
 use crate::query::Query;
 
@@ -36,8 +38,11 @@ pub const HELPERS_PER_PERMIT: u32 = 4;
 const FREE_COORDINATOR_GENERATION_COUNT: u32 = 16;
 /// A parent that loses a whole window at once, as when a launcher node fails, can fill it again.
 const FREE_FAILURE_COUNT: u32 = 20;
-/// Below Lambda's time limit, at which every worker needs a replacement, also one whose response reaches nobody.
-const FREE_GENERATION_INTERVAL: Duration = Duration::from_mins(12);
+/// Every worker needs a replacement at the function's time limit, also one whose response reaches nobody. So it gets a
+/// free generation after each such fraction of that limit.
+const FREE_GENERATION_FRACTION: f64 = 0.8;
+/// A client does not know the function's limit.
+const MAX_TIME_LIMIT: Duration = Duration::from_mins(15);
 
 #[derive(Debug, Clone, Copy)]
 pub enum PermitKind {
@@ -83,12 +88,14 @@ impl Query {
         let is_parent = |phase: &Phase| phase.waves.is_planned && phase.find_parent_slot(worker_index).is_some();
         let is_needed = worker_index < self.plan.count_coordinators() || self.plan.phases.list_phases().any(is_parent);
         let free_count = if is_needed { FREE_COORDINATOR_GENERATION_COUNT } else { 1 };
-        generation > free_count + self.get_age().div_duration_f64(FREE_GENERATION_INTERVAL) as u32
+        let time_limit =
+            self.time_limit.get().map_or(MAX_TIME_LIMIT, |&limit| limit.clamp(START_TIMEOUT, MAX_TIME_LIMIT));
+        generation > free_count + self.get_age().div_duration_f64(time_limit.mul_f64(FREE_GENERATION_FRACTION)) as u32
     }
 
     fn list_unused_permits(&self, kind: PermitKind) -> Vec<u32> {
         let permit_count = match kind {
-            PermitKind::Replacement => self.plan.count_workers() / 4 + 16,
+            PermitKind::Replacement => self.plan.count_workers() / 4 + 15,
             PermitKind::Helpers => self.plan.count_workers() / 4 + 8,
             PermitKind::ExtraHelpers => 128,
             PermitKind::Verdict => self.plan.count_workers() / 50 + 8,

@@ -19,6 +19,10 @@ use crate::{Platform, RuntimeError};
 
 /// The commit of a timeout is a PUT, and a GET if it loses. It gets this multiple of the slowest recent read.
 const COMMIT_LATENCY_FACTOR: u32 = 6;
+/// A census needs two round trips, each on new connections.
+const CENSUS_LATENCY_FACTOR: u32 = 5;
+/// The longest that a distant client waits for it before it commits a cancellation.
+const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(2);
 /// How often the time of the timeout is computed again once it is near.
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -121,7 +125,13 @@ impl Query {
     pub async fn commit_failure(&self, mut failure: QueryFailure) -> Result<CommittedOutcome, RuntimeError> {
         let is_overdue = self.platform.get_unix_ms() >= self.plan.deadline_unix_ms;
         let remaining_time = self.platform.get_time_until(self.plan.get_timeout_unix_ms());
-        let timeout = if is_overdue { DIAGNOSIS_TIMEOUT } else { DIAGNOSIS_TIMEOUT.min(remaining_time) };
+        let mut timeout = DIAGNOSIS_TIMEOUT;
+        // Without any census, the outcome would have only a guess of the cost.
+        if failure.kind == FailureKind::Cancelled && self.last_census.lock().is_none() {
+            let latency = self.platform.request_meter.read_latency.get_max_latency();
+            timeout = (latency * CENSUS_LATENCY_FACTOR).clamp(DIAGNOSIS_TIMEOUT, MAX_CANCELLATION_DELAY);
+        }
+        let timeout = if is_overdue { timeout } else { timeout.min(remaining_time) };
         let diagnosis = self.diagnosis.get_or_init(|| diagnose_query(self, timeout)).await;
         if failure.kind == FailureKind::Timeout {
             failure.message.extend(diagnosis.causes.iter().flat_map(|cause| ["; ", cause]));

@@ -24,6 +24,10 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// which outlasts the store client's retries, plus that of its bytes at `MIN_DOWNLOAD_BYTES_PER_SECOND`.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(150);
 const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
+/// A comparison with the store's `Date` headers does not show a smaller error of a clock.
+pub(crate) const MAX_UNNOTICED_SKEW_MS: u64 = 2000;
+/// A smaller offset of the launching client is taken for an error of its own clock, and not of a store node's.
+const MIN_DOUBTED_CLIENT_OFFSET_MS: u64 = 10_000;
 
 #[derive(Clone)]
 pub struct Platform {
@@ -33,6 +37,8 @@ pub struct Platform {
     store_clock: Arc<StoreClock>,
     /// Added to the local time. See [`Self::synchronize_clock`].
     clock_offset_ms: i64,
+    /// Added to the store's timestamps. See [`Self::align_clock`].
+    timestamp_offset_ms: i64,
     /// Returns the process's total CPU time.
     cpu_meter: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// Returns the total time for which the process's threads were ready to run, but had no core.
@@ -60,6 +66,7 @@ impl Platform {
             request_meter: cloud.meter.clone(),
             store_clock: cloud.store_clock.clone(),
             clock_offset_ms: 0,
+            timestamp_offset_ms: 0,
             cpu_meter: Arc::new(|| Duration::ZERO),
             run_queue_meter: Arc::new(|| Duration::ZERO),
             scale_summary: |_, _| {},
@@ -121,6 +128,33 @@ impl Platform {
         Self { clock_offset_ms: self.store_clock.get_offset_ms(), ..self.clone() }
     }
 
+    /// Returns a platform with the clock of a query that another process has launched. That clock has passed
+    /// `min_unix_ms`, and was `client_offset_ms` ahead of the launching client's machine.
+    ///
+    /// Any one of three clocks may be wrong: this machine's, that of the store node that answered last, or that of the node
+    /// that answered the launching client. Each gives a time, and the earliest possible one is used, so that no single
+    /// clock can make a query overdue.
+    pub(crate) fn align_clock(&self, min_unix_ms: u64, client_offset_ms: i64) -> Self {
+        let (min_offset_ms, store_offset_ms) =
+            (min_unix_ms as i64 - (self.clock)() as i64, self.store_clock.get_offset_ms());
+        let client_offset_ms =
+            Some(client_offset_ms).filter(|offset_ms| offset_ms.unsigned_abs() >= MIN_DOUBTED_CLIENT_OFFSET_MS);
+        let is_possible = |&offset_ms: &i64| offset_ms + MAX_UNNOTICED_SKEW_MS as i64 >= min_offset_ms;
+        let offsets_ms = [0, store_offset_ms].into_iter().chain(client_offset_ms);
+        let clock_offset_ms = offsets_ms.filter(is_possible).min().unwrap_or(min_offset_ms);
+        // In whole seconds, as S3's timestamps are.
+        let timestamp_offset_ms = if client_offset_ms == Some(clock_offset_ms) {
+            (clock_offset_ms - store_offset_ms) / 1000 * 1000
+        } else {
+            0
+        };
+        Self { clock_offset_ms, timestamp_offset_ms, ..self.clone() }
+    }
+
+    pub(crate) fn get_clock_offset_ms(&self) -> i64 {
+        self.clock_offset_ms
+    }
+
     pub(crate) fn convert_local_time(&self, local_unix_ms: u64) -> u64 {
         local_unix_ms.saturating_add_signed(self.clock_offset_ms)
     }
@@ -179,19 +213,26 @@ impl Platform {
         }
     }
 
+    /// Returns true if the latest error since `start_time`, among the requests that have not succeeded, is a 503.
+    pub(crate) fn is_throttled_since(&self, start_time: Instant) -> bool {
+        self.request_meter.find_last_error(start_time).is_some_and(|error| error.kind == CloudErrorKind::Throttled)
+    }
+
+    /// The result changes with every response of the store.
+    pub(crate) fn count_responses(&self) -> [u64; 3] {
+        // Only the meter sees a throttled request, which the store client repeats itself, and the reads of a scan.
+        let counts = self.request_meter.get_counts();
+        [self.response_count.load(Ordering::Relaxed), counts.throttled_count, counts.bytes_read]
+    }
+
     /// Returns once no request has been answered for `outage_seconds`. It counts timer ticks, so that a pause of this
     /// process counts as one second.
     pub(crate) async fn wait_for_outage(&self, outage_seconds: u32) -> CloudError {
-        // Only the meter sees a throttled request, which the store client repeats itself, and the reads of a scan.
-        let count_responses = || {
-            let counts = self.request_meter.get_counts();
-            (self.response_count.load(Ordering::Relaxed), counts.throttled_count, counts.bytes_read)
-        };
         let mut silent_seconds = 0;
         while silent_seconds < outage_seconds {
-            let response_count = count_responses();
+            let response_count = self.count_responses();
             sleep(Duration::from_secs(1)).await;
-            let is_silent = count_responses() == response_count;
+            let is_silent = self.count_responses() == response_count;
             silent_seconds = if is_silent { silent_seconds + 1 } else { 0 };
         }
         CloudError::new(CloudErrorKind::Unreachable, format!("the store has not answered for {outage_seconds} s"))
@@ -236,7 +277,11 @@ impl Platform {
 
     pub(crate) async fn list_objects(&self, prefix: &ObjectLocation) -> Result<Vec<ObjectSummary>, CloudError> {
         self.record_request(true);
-        self.retry_request(|| self.store.list_objects(prefix)).await
+        let mut objects = self.retry_request(|| self.store.list_objects(prefix)).await?;
+        for object in &mut objects {
+            object.modified_unix_ms = object.modified_unix_ms.saturating_add_signed(self.timestamp_offset_ms);
+        }
+        Ok(objects)
     }
 
     pub(crate) async fn write_object(&self, location: &ObjectLocation, chunks: &[Bytes]) -> Result<(), CloudError> {

@@ -1,5 +1,6 @@
 //! One process's handle on one query. The client and the workers share it.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const DIRECT_CHECK_PERIOD: u32 = 8;
 const MIN_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const OUTCOME_POLL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
+/// With a payload's blobs, and in base64, this is three quarters of the limit for an `Event`.
+const MAX_INLINE_PLAN_BYTES: usize = 256 << 10;
 
 pub struct Query {
     pub platform: Platform,
@@ -53,8 +56,12 @@ pub struct Query {
     /// With the time at which it was taken.
     pub last_census: Mutex<Option<(WorkerCensus, Instant)>>,
     pub used_permits: UsedPermits,
+    /// The function's, in a worker.
+    pub time_limit: OnceLock<Duration>,
     /// The number of phases in the latest encoding of the plan, and that encoding.
     encoded_plan: Mutex<(usize, Bytes)>,
+    /// The number of phases in the latest plan that is known to be in the scratch. It is locked during an upload.
+    stored_phase_count: tokio::sync::Mutex<usize>,
     running_signal: Option<ObjectLocation>,
     has_seen_running_signal: AtomicBool,
     check_count: AtomicU32,
@@ -72,6 +79,7 @@ impl Query {
             scratch: ScratchWriter::new(platform.clone()),
             running_signal: running_signal.map(|index| signals[index].clone()),
             encoded_plan: Mutex::new((plan.phases.list_phases().count(), payload.plan.clone())),
+            stored_phase_count: Default::default(),
             platform,
             plan,
             payload,
@@ -85,6 +93,7 @@ impl Query {
             diagnosis: Default::default(),
             last_census: Mutex::default(),
             used_permits: UsedPermits::default(),
+            time_limit: OnceLock::new(),
             has_seen_running_signal: AtomicBool::new(false),
             check_count: AtomicU32::new(0),
         }
@@ -165,12 +174,32 @@ impl Query {
         {}
     }
 
-    fn encode_plan(&self) -> Bytes {
+    /// Also returns the number of its phases.
+    fn encode_plan(&self) -> (usize, Bytes) {
         let (phase_count, mut encoded_plan) = (self.plan.phases.list_phases().count(), self.encoded_plan.lock());
         if encoded_plan.0 < phase_count {
             *encoded_plan = (phase_count, encode_blob(&self.plan));
         }
-        encoded_plan.1.clone()
+        encoded_plan.clone()
+    }
+
+    /// Records that this process has read its plan from the scratch. Call it before any invocation.
+    pub fn record_stored_plan(&self) {
+        *self.stored_phase_count.try_lock().expect("no upload has started") = self.plan.phases.list_phases().count();
+    }
+
+    /// Returns the plan for a payload. If it is too large, it is stored, and the result has only its location.
+    pub async fn prepare_plan(&self) -> Result<(Bytes, Option<ObjectLocation>), CloudError> {
+        let (phase_count, plan) = self.encode_plan();
+        if plan.len() <= MAX_INLINE_PLAN_BYTES {
+            return Ok((plan, None));
+        }
+        let mut stored_phase_count = self.stored_phase_count.lock().await;
+        if *stored_phase_count < phase_count {
+            self.scratch.write_object(&self.plan.locate_plan(phase_count), vec![plan]).await?;
+            *stored_phase_count = phase_count;
+        }
+        Ok((Bytes::new(), Some(self.plan.locate_plan(*stored_phase_count))))
     }
 
     /// Waits for the worker's response. Each function has its own concurrency limit, so `refusal_count`, the number of
@@ -189,7 +218,8 @@ impl Query {
     /// launcher retries it for minutes after a refusal, also once the query has ended.
     ///
     /// If the launcher has not accepted the call by `deadline`, the claim is deleted, so that another process can make it.
-    /// After ambiguous failures, the last call of a watchdog follows `last_call_time`.
+    /// After ambiguous failures, the last call of a watchdog follows `last_call_time`. Returns true if this process has
+    /// made the call.
     pub async fn enqueue_worker(
         &self,
         worker_index: u32,
@@ -197,16 +227,16 @@ impl Query {
         role: Role,
         last_call_time: Option<Instant>,
         deadline: Instant,
-    ) -> Result<(), CloudError> {
+    ) -> Result<bool, CloudError> {
         let claim_location = match role {
             Role::Watchdog => self.plan.locate_watchdog_claim(generation),
             _ => self.locate_heartbeat(worker_index, generation),
         };
         let is_claimed = self.scratch.acquire_key(&claim_location).await;
         if self.check_has_ended().await? {
-            return self.scratch.delete_unconfirmed_writes().await;
+            return self.scratch.delete_unconfirmed_writes().await.map(|()| false);
         } else if !is_claimed {
-            return Ok(());
+            return Ok(false);
         }
         let duration = deadline.saturating_duration_since(Instant::now());
         // A call that fails in this way may have been accepted, and a second watchdog would run until the query ends.
@@ -233,15 +263,15 @@ impl Query {
         let platform = self.platform.with_retry_timeout(Duration::MAX);
         let result = limit_duration(duration, platform.retry_request(send_event)).await;
         if is_ambiguous(&result) && self.check_watchdog_has_started(generation, list_timeout).await {
-            return Ok(());
+            return Ok(true);
         } else if result.is_err() {
             delete_locations(&self.platform, vec![claim_location]).await?;
         }
-        result
+        result.map(|()| true)
     }
 
     /// Returns true if a watchdog of at least `generation` has a heartbeat, and false if the LIST fails.
-    async fn check_watchdog_has_started(&self, generation: u32, list_timeout: Duration) -> bool {
+    pub async fn check_watchdog_has_started(&self, generation: u32, list_timeout: Duration) -> bool {
         let prefix = self.plan.locate_secondary_heartbeats();
         let heartbeats = timeout(list_timeout, self.list_heartbeats_under(&prefix)).await;
         heartbeats.into_iter().flatten().flatten().any(|heartbeat| {
@@ -258,10 +288,15 @@ impl Query {
         invocation_type: InvocationType,
     ) -> Result<InvokeOutput, CloudError> {
         let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index, role);
-        let shared = SharedPayload { plan: self.encode_plan(), blobs };
+        // An error of the store must not look like a refusal, or like a call that may have started a worker.
+        let (plan, plan_location) = self.prepare_plan().await.map_err(|error| match error.is_retryable() {
+            true => CloudError::new(CloudErrorKind::Conflict, error.message),
+            false => error,
+        })?;
+        let shared = SharedPayload { plan, blobs };
         let (issued_unix_ms, is_event) = (self.platform.get_unix_ms(), invocation_type == InvocationType::Event);
-        let payload =
-            encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, is_event, shared });
+        let invocation = Invocation { worker_index, generation, role, issued_unix_ms, is_event, plan_location, shared };
+        let payload = encode_invocation(&invocation);
         let piece_index =
             if let Role::Helper { piece, .. } = role { piece.list_cuts().map(|cut| cut.index).sum() } else { 0 };
         // An environment serves one function. With the same choice in every query, a worker finds the one that its

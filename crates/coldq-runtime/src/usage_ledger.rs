@@ -283,7 +283,7 @@ impl Projection<'_> {
     }
 
     /// Adds the planned workers without a sample. They are taken to start and to send requests as the others do, until
-    /// a replacement has done their tasks or the query ends.
+    /// a replacement has done their tasks or the query ends. One without a scan reads no table, and only polls.
     fn project_silent_workers(&self, own_usage: Usage, parts: &mut Vec<(Usage, f64)>) {
         let keys = || self.ledger.samples.keys().chain([&self.own_key]);
         let start_ms =
@@ -309,7 +309,13 @@ impl Projection<'_> {
             let usage = Usage { invocation_count: 1, worker_seconds: seconds, ..Usage::default() };
             let later_seconds = (seconds - mean_seconds).max(0.0);
             let factor = (seconds / mean_seconds).min(1.0) + later_seconds / mean_seconds.max(MIN_RATE_SECONDS);
-            parts.extend([(usage, 1.0), (total_requests, factor / sample_count)]);
+            let mut requests = Usage::default().add_scaled(&total_requests, factor / sample_count);
+            if !plan.has_scan_task(worker_index) {
+                let max_read_count = (WAITING_USAGE.read_request_count as f64 * seconds) as u64;
+                requests =
+                    create_usage(0.0, requests.read_request_count.min(max_read_count), requests.write_request_count);
+            }
+            parts.extend([(usage, 1.0), (requests, 1.0)]);
             let key = InvocationKey { worker_index, generation: 0, start_ms };
             self.project_remainder(
                 &key,

@@ -58,6 +58,8 @@ enum WorkerClass {
     Ended,
     /// See [`Heartbeat::secondary_id`].
     Secondary,
+    /// See [`Heartbeat::is_task_call`].
+    TaskCall,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -145,7 +147,11 @@ impl<'a> Liveness<'a> {
     fn new(query: &'a Query, listing: &QueryListing) -> Self {
         let plan = &query.plan;
         let find_end_unix_ms = |index| {
-            let is_waiting = index < plan.count_coordinators() || plan.phases.get_last_phase().is_resident(index);
+            // A parent's queue is not among its planned tasks, so only its last heartbeat shows its end.
+            let is_parent =
+                plan.phases.list_phases().any(|phase| phase.has_waves() && phase.find_parent_slot(index).is_some());
+            let is_waiting =
+                index < plan.count_coordinators() || plan.phases.get_last_phase().is_resident(index) || is_parent;
             let mut tasks = plan.list_children(Some(index)).chain([index]).flat_map(|index| plan.list_tasks(index));
             let end_unix_ms =
                 tasks.try_fold(0, |end, task| Some(listing.commits.get(&task)?.modified_unix_ms.max(end)));
@@ -175,6 +181,7 @@ impl<'a> Liveness<'a> {
 
     fn classify_heartbeat(&self, heartbeat: &Heartbeat) -> WorkerClass {
         match self.query.find_recent_progress(heartbeat) {
+            _ if heartbeat.is_task_call => WorkerClass::TaskCall,
             _ if heartbeat.secondary_id.is_some() => WorkerClass::Secondary,
             _ if self.end_unix_ms[heartbeat.worker_index as usize].is_some() => WorkerClass::Ended,
             Some(progress) if progress.is_stalled => WorkerClass::Stalled,
@@ -229,6 +236,28 @@ impl<'a> Liveness<'a> {
         let max_duration = get_max_silence(query, seen_unix_ms);
         let seconds = duration.min(max_duration).mul_f64(probability).max(age.min(interval / 2)).as_secs_f64();
         (seconds, if end_unix_ms.is_none() && duration < max_duration { probability } else { 0.0 })
+    }
+
+    /// Returns the seconds that a task call has run beyond those that are charged with the `parent` that made it, and the
+    /// probability that it runs without that parent.
+    fn estimate_orphaned_runtime(
+        &self,
+        (heartbeat, body): (&Heartbeat, &HeartbeatBody),
+        parent: Option<&Heartbeat>,
+        are_heartbeats_lost: bool,
+    ) -> (f64, f64) {
+        let (query, is_running) = (self.query, self.query.find_recent_progress(heartbeat).is_some());
+        let (charged_unix_ms, parent_probability) = parent.map_or((0, 0.0), |parent| {
+            let (seconds, probability) = match parent.state {
+                WorkerState::Running(_) => self.estimate_runtime(parent, parent.modified_unix_ms, are_heartbeats_lost),
+                _ => (0.0, 0.0),
+            };
+            (parent.modified_unix_ms + (seconds * 1e3) as u64, probability)
+        });
+        let start_unix_ms = query.plan.started_unix_ms + u64::from(body.worker_start_ms);
+        let end_unix_ms = if is_running { query.platform.get_unix_ms() } else { body.written_unix_ms };
+        let seconds = end_unix_ms.saturating_sub(start_unix_ms.max(charged_unix_ms)) as f64 / 1e3;
+        (seconds, if is_running { 1.0 - parent_probability } else { 0.0 })
     }
 
     /// Returns an estimate for each planned or claimed call without a heartbeat. They are charged within `charged_range`.
@@ -325,6 +354,14 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
         let Some((state, body)) = body else { continue };
         let (seconds, probability) = match state {
             WorkerState::Finished => (0.0, 0.0),
+            _ if heartbeat.is_task_call => {
+                let is_parent = |other: &&Heartbeat| {
+                    (other.worker_index, other.generation, other.secondary_id)
+                        == (heartbeat.worker_index, heartbeat.generation, None)
+                };
+                let parent = listing.heartbeats.iter().flatten().find(is_parent);
+                liveness.estimate_orphaned_runtime((heartbeat, &body), parent, unrecorded_unix_ms.is_some())
+            }
             _ => liveness.estimate_runtime(heartbeat, body.written_unix_ms, unrecorded_unix_ms.is_some()),
         };
         unrecorded_seconds += body.calls.unrecorded_duration.as_secs_f64() * weight;
@@ -343,7 +380,8 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
             running_count: probability * process_count,
             expected_start_unix_ms: None,
         });
-        running_workers.extend((probability > 0.5).then(|| (heartbeat.clone(), body)));
+        let is_running = probability > 0.5 || heartbeat.is_task_call && query.find_recent_progress(heartbeat).is_some();
+        running_workers.extend(is_running.then(|| (heartbeat.clone(), body)));
     }
     // Once the launcher has refused a call, a worker without a heartbeat has probably never started. The next such
     // invocation can tell of itself only after `MAX_REGISTRATION_DURATION`.

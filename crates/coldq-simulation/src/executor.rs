@@ -11,6 +11,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type, UInt64Type};
 use async_trait::async_trait;
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore};
 use coldq_protocol::{Axis, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ use tokio::sync::SetOnce;
 
 use crate::process::Process;
 use crate::scan_progress::{POSITION_COUNT, ScanProgress};
+use crate::store::TABLE_BUCKET;
 
 /// A long task reports its progress this many times.
 const MAX_STEP_COUNT: u64 = 50;
@@ -95,14 +97,15 @@ pub fn convert_to_rows(batches: &[RecordBatch]) -> Vec<Row> {
 
 pub struct ToyExecutor {
     process: Process,
+    store: Arc<dyn ObjectStore>,
     /// The memory percentage of each attempt that computes.
     reservations: Mutex<Vec<Weak<u32>>>,
     halted: SetOnce<()>,
 }
 
 impl ToyExecutor {
-    pub fn new(process: Process) -> Self {
-        Self { process, reservations: Mutex::default(), halted: SetOnce::new() }
+    pub fn new(process: Process, store: Arc<dyn ObjectStore>) -> Self {
+        Self { process, store, reservations: Mutex::default(), halted: SetOnce::new() }
     }
 
     /// Halts the executor if the attempts exceed its memory. Dropping the result frees the reservation.
@@ -199,6 +202,12 @@ impl ToyExecutor {
         };
         let progress = Arc::new(ScanProgress::new(request.piece, !world.lock_state().faults.are_scans_unstoppable));
         io.set_progress_meter(progress.clone());
+        if !parameters.row_ids.is_empty() && world.lock_state().faults.table_throttling_end_time.is_some() {
+            match self.store.get_object(&ObjectLocation::new(TABLE_BUCKET, "file"), GetOptions::default()).await {
+                Err(error) if error.is_retryable() => return Err(TaskError::Transient(error.message)),
+                _ => {}
+            }
+        }
         let partitions = request.piece.get_partitions().unwrap_or(0..u32::MAX);
         let mut rows: Vec<Row> = Vec::new();
         let mut token: u64 = 0;

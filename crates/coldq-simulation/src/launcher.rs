@@ -140,6 +140,12 @@ impl World {
         is_slow
     }
 
+    /// See [`crate::Faults::stalled_task_call_count`].
+    fn take_stalled_task_call(&self) -> bool {
+        let count = &mut self.lock_state().faults.stalled_task_call_count;
+        count.checked_sub(1).map(|remaining_count| *count = remaining_count).is_some()
+    }
+
     fn spawn_invocation<T: Send + 'static>(
         self: &Arc<Self>,
         invocation: impl Future<Output = T> + Send + 'static,
@@ -250,6 +256,8 @@ impl Call {
         process.client_seed = self.client_seed;
         process.is_read_only =
             world.lock_state().faults.first_read_only_worker_index.is_some_and(|index| worker_index >= index);
+        let is_task_call = role.get("Task").is_some();
+        process.are_commits_stalled = is_task_call && world.take_stalled_task_call();
         let has_payload_seed = world.lock_state().faults.injected_bug == Some(InjectedBug::AttemptIdFromPayload);
         let (platform, executor) =
             process.create_platform(if has_payload_seed { worker_index } else { world.draw_seed() });
@@ -277,7 +285,8 @@ impl Call {
         };
         let wait_for_kill = async {
             let mut signal = world.kill_signal.subscribe();
-            while signal.changed().await.is_ok() && !signal.borrow().contains(&worker_index) {}
+            let is_spared = || is_task_call && world.lock_state().faults.are_task_calls_spared;
+            while signal.changed().await.is_ok() && (!signal.borrow().contains(&worker_index) || is_spared()) {}
         };
         let response = tokio::select! {
             biased;
@@ -298,7 +307,7 @@ impl Call {
             state.counters.helper_count += 1;
             state.counters.returned_piece_count +=
                 u64::from(reply.is_some_and(|reply| !reply.content.piece.is_empty()));
-        } else if role.get("Task").is_some() {
+        } else if is_task_call {
             state.counters.task_call_count += 1;
         } else {
             state.counters.replacement_count += u64::from(generation > 0);

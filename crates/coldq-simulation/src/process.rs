@@ -37,6 +37,8 @@ pub struct Process {
     pub is_partitioned: bool,
     /// Every PUT times out.
     pub is_read_only: bool,
+    /// Every PUT of a commit times out.
+    pub are_commits_stalled: bool,
     /// No store request is answered earlier.
     connected_at: Instant,
     pub store_clock: Arc<StoreClock>,
@@ -105,6 +107,7 @@ impl Process {
             clock_skew_ms,
             is_partitioned: false,
             is_read_only: false,
+            are_commits_stalled: false,
             connected_at: Instant::now(),
             store_clock: Arc::default(),
             slow_factor,
@@ -121,7 +124,7 @@ impl Process {
         let bug = self.world.lock_state().faults.injected_bug;
         let store = bug.map_or(store.clone(), |bug| Arc::new(BugInjector::new(store, bug)));
         let (store, executor): (Arc<dyn ObjectStore>, Arc<dyn TaskExecutor>) = match self.world.get_network_costs() {
-            None => (store, Arc::new(ToyExecutor::new(self.clone()))),
+            None => (store.clone(), Arc::new(ToyExecutor::new(self.clone(), store))),
             Some(_) => {
                 let store = Arc::new(CommitPadder::new(store));
                 (store.clone(), Arc::new(ScaledExecutor { process: self.clone(), store }))
@@ -190,7 +193,8 @@ impl Process {
         let queue_length = self.processor.machine.as_ref().map_or(0, |machine| machine.count_waiting_tasks());
         let mean_seconds = self.world.lock_state().faults.congestion_delay.as_secs_f64() * queue_length as f64;
         let congestion_delay = (mean_seconds > 0.0).then(|| self.world.draw_duration(0.0, 2.0 * mean_seconds));
-        let request_delay = self.world.lock_state().faults.request_delay * u32::from(!self.is_client);
+        let faults = &self.world.lock_state().faults;
+        let request_delay = if self.is_client { faults.client_request_delay } else { faults.request_delay };
         self.connected_at - Instant::now() + congestion_delay.unwrap_or_default() + request_delay
     }
 

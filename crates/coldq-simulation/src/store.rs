@@ -15,6 +15,8 @@ use crate::machine::Transfer;
 use crate::process::Process;
 use crate::scaled::{UNSTORED_BUCKET, is_padding};
 
+/// See [`crate::Faults::table_throttling_end_time`]. It has no object.
+pub const TABLE_BUCKET: &str = "tables";
 /// That of the S3 client.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Of the key that claims a worker's generation, until its first heartbeat overwrites it.
@@ -105,7 +107,9 @@ impl World {
             let (rate, now) = (if is_write { limit.writes_per_second } else { limit.reads_per_second }, Instant::now());
             let bucket = state.rate_limits.entry((format!("{}/{prefix}", location.bucket), is_write));
             let bucket = bucket.or_insert_with(|| TokenBucket::new(rate, rate * limit.burst_seconds, now));
-            if state.faults.is_store_throttling || !bucket.try_take(1.0, now) {
+            let is_table_throttled = location.bucket == TABLE_BUCKET
+                && state.faults.table_throttling_end_time.is_some_and(|time| now < time);
+            if state.faults.is_store_throttling || is_table_throttled || !bucket.try_take(1.0, now) {
                 state.counters.usage.throttled_request_count += 1;
                 return RequestBehavior { latency, takes_effect: false, error: Some(CloudErrorKind::Throttled) };
             }
@@ -133,6 +137,13 @@ impl Process {
         body_length: usize,
         apply_request: impl FnOnce(Arc<World>, ObjectLocation) -> F,
     ) -> Result<T, CloudError> {
+        if self.is_client && self.world.lock_state().faults.are_clients_disconnected {
+            sleep(Duration::from_millis(1)).await;
+            return Err(CloudError::new(
+                CloudErrorKind::Unreachable,
+                format!("{operation:?} {location}: no connection"),
+            ));
+        }
         self.charge_request().await;
         let RequestBehavior { latency, takes_effect, error } =
             self.world.draw_request_behavior(operation.clone(), location, body_length);
@@ -158,7 +169,8 @@ impl Process {
         });
         let sent_unix_ms = self.get_unix_ms();
         let result = server.await.expect("the simulated store does not panic");
-        let date_unix_ms = self.world.convert_to_unix_ms(response_time) / 1000 * 1000;
+        let skew_ms = if self.is_client { self.world.lock_state().faults.client_date_skew_ms } else { 0 };
+        let date_unix_ms = self.world.convert_to_unix_ms(response_time).saturating_add_signed(skew_ms) / 1000 * 1000;
         self.store_clock.record_date(date_unix_ms, sent_unix_ms..=self.get_unix_ms());
         tracing::trace!(?operation, key = location.key, error = ?result.as_ref().err().map(|error| error.kind));
         result
@@ -199,7 +211,9 @@ impl ObjectStore for Process {
         mut chunks: Vec<Bytes>,
         mode: PutMode,
     ) -> Result<String, CloudError> {
-        if self.is_read_only || self.world.lock_state().faults.stalled_write_kind == Some(classify_object(location)) {
+        let kind = classify_object(location);
+        let is_stalled = self.is_read_only || self.are_commits_stalled && kind == "commit";
+        if is_stalled || self.world.lock_state().faults.stalled_write_kind == Some(kind) {
             sleep(RESPONSE_TIMEOUT).await;
             return Err(CloudError::new(CloudErrorKind::Transient, format!("PUT {location}: no response within 8s")));
         }

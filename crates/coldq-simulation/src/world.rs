@@ -81,6 +81,18 @@ pub struct Faults {
     pub are_replacements_fast: bool,
     /// The time of a new worker minus the true time.
     pub worker_clock_skew_ms: i64,
+    /// The time in the `Date` headers that clients get, minus the true time.
+    pub client_date_skew_ms: i64,
+    /// Added to the latency of every store request of a client.
+    pub client_request_delay: Duration,
+    /// No request of a client reaches the store.
+    pub are_clients_disconnected: bool,
+    /// The PUTs of commits time out, and store nothing, in so many of the next task calls.
+    pub stalled_task_call_count: u32,
+    /// [`World::kill_workers`] spares the task calls of a parent.
+    pub are_task_calls_spared: bool,
+    /// A scan first reads a table file, whose GETs get 503 until this time.
+    pub table_throttling_end_time: Option<Instant>,
     /// No scan can stop early, as in an ASOF join.
     pub are_scans_unstoppable: bool,
     pub is_store_unreachable: bool,

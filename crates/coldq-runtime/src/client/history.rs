@@ -1,16 +1,20 @@
 //! Lists past and running queries.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
+use coldq_aws::ObjectLocation;
 use coldq_protocol::{Outcome, QueryId, QueryRecord, RerunDecision, WriteOutcome, decode_record, encode_record};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::QueryClient;
-use super::maintenance::{MAX_CONCURRENT_QUERY_COUNT, parse_query_id, separate_read_error};
+use super::maintenance::{MAX_CONCURRENT_QUERY_COUNT, separate_read_error};
 use crate::RuntimeError;
 use crate::outcome::read_outcome;
 
 const MAX_PAGE_KEY_COUNT: usize = 1000;
+/// An outcome, and the report and the rerun decision of a write.
+const MAX_OUTCOME_KEY_COUNT: usize = 3;
 
 #[derive(Debug, Clone)]
 pub struct HistoryFilter {
@@ -36,8 +40,8 @@ pub struct HistoryEntry {
     pub read_error: Option<String>,
 }
 
-/// Returns what the ID tells of a query whose record cannot be decoded.
-fn create_blank_record(query_id: QueryId) -> QueryRecord {
+/// Returns what the ID tells of a query whose record is missing or cannot be decoded.
+pub(super) fn create_blank_record(query_id: QueryId) -> QueryRecord {
     let (sql, user, unix_ms) = (String::new(), String::new(), query_id.get_created_unix_ms());
     QueryRecord {
         query_id,
@@ -56,17 +60,14 @@ impl QueryClient {
     /// Returns the latest queries that pass `filter`, newest first. Commits the timeouts that are overdue.
     pub async fn list_history(&self, filter: impl Into<HistoryFilter>) -> Result<Vec<HistoryEntry>, RuntimeError> {
         let HistoryFilter { max_query_count, user, start_unix_ms } = filter.into();
-        let (prefix, mut entries, mut last_key) = (self.deployment.locate_record_prefix(), Vec::new(), None);
+        let (mut entries, mut last_id) = (Vec::new(), None);
         let skips_queries = user.is_some() || start_unix_ms.end < u64::MAX;
         let key_count = if skips_queries { MAX_PAGE_KEY_COUNT } else { max_query_count.min(MAX_PAGE_KEY_COUNT) };
         while entries.len() < max_query_count {
-            let page = self
-                .platform
-                .retry_request(|| self.platform.store.list_page(&prefix, last_key.as_deref(), key_count))
-                .await?;
-            let query_ids = page.objects.iter().filter_map(|object| parse_query_id(&prefix, object));
+            let (query_ids, end_id) = self.list_query_page(last_id, key_count).await?;
             let is_last_page =
-                !page.is_truncated || query_ids.clone().any(|id| id.get_created_unix_ms() < start_unix_ms.start);
+                end_id.is_none() || query_ids.iter().any(|id| id.get_created_unix_ms() < start_unix_ms.start);
+            let query_ids = query_ids.into_iter();
             let query_ids = query_ids.filter(|query_id| start_unix_ms.contains(&query_id.get_created_unix_ms()));
             let reads: Vec<_> = query_ids.map(|query_id| self.read_history_entry(query_id)).collect();
             let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_QUERY_COUNT);
@@ -78,14 +79,51 @@ impl QueryClient {
             if is_last_page {
                 break;
             }
-            last_key = page.objects.last().map(|object| object.key.clone());
+            last_id = end_id;
         }
         Ok(entries)
+    }
+
+    /// Returns the next IDs after `last_id` that have a record or an outcome, and the last of them unless no more follow.
+    async fn list_query_page(
+        &self,
+        last_id: Option<QueryId>,
+        key_count: usize,
+    ) -> Result<(BTreeSet<QueryId>, Option<QueryId>), RuntimeError> {
+        let list_ids = async |prefix: ObjectLocation, key_count: usize| {
+            let mut last_key = last_id.map(|query_id| format!("{}{query_id}", prefix.key));
+            loop {
+                let list_page = || self.platform.store.list_page(&prefix, last_key.as_deref(), key_count);
+                let page = self.platform.retry_request(list_page).await?;
+                let names = page.objects.iter().filter_map(|object| object.key.strip_prefix(&prefix.key));
+                let query_ids = BTreeSet::from_iter(names.filter_map(|name| name.parse::<QueryId>().ok()));
+                if !page.is_truncated || !query_ids.is_empty() {
+                    return Ok::<_, RuntimeError>((query_ids.last().copied().filter(|_| page.is_truncated), query_ids));
+                }
+                last_key = page.objects.last().map(|object| object.key.clone()).or(last_key);
+            }
+        };
+        let ((record_end_id, recorded_ids), (outcome_end_id, ended_ids)) = futures::try_join!(
+            list_ids(self.deployment.locate_record_prefix(), key_count),
+            list_ids(
+                self.deployment.locate_outcome_prefix(),
+                (key_count * MAX_OUTCOME_KEY_COUNT).min(MAX_PAGE_KEY_COUNT)
+            ),
+        )?;
+        let end_id = record_end_id.into_iter().chain(outcome_end_id).min();
+        let query_ids =
+            recorded_ids.into_iter().chain(ended_ids).filter(|&query_id| end_id.is_none_or(|end| query_id <= end));
+        Ok((query_ids.collect(), end_id))
     }
 
     async fn read_history_entry(&self, query_id: QueryId) -> Result<HistoryEntry, RuntimeError> {
         let outcome = read_outcome(&self.platform, &self.deployment, query_id);
         let (stored, outcome) = futures::join!(self.read_stored_query(query_id), outcome);
+        if let Err(RuntimeError::UnknownQuery(_)) = stored {
+            let (record, outcome) = (create_blank_record(query_id), separate_read_error(outcome)?);
+            let read_error = outcome.as_ref().err().cloned();
+            return Ok(HistoryEntry { record, outcome: outcome.ok().flatten(), write_outcome: None, read_error });
+        }
         let (stored, outcome) = (separate_read_error(stored)?, separate_read_error(outcome)?);
         let read_error = outcome.as_ref().err().or(stored.as_ref().err()).cloned();
         let outcome = match (&stored, outcome) {
@@ -131,9 +169,8 @@ impl QueryClient {
     pub async fn read_write_outcome(&self, record: &QueryRecord) -> Result<Option<WriteOutcome>, RuntimeError> {
         let location = self.deployment.locate_write_outcome(record.query_id);
         let Some(object) = self.platform.find_object(&location, None).await? else {
-            let is_overdue = self.platform.synchronize_clock().get_unix_ms() > record.deadline_unix_ms;
             let cause = "the outcome is unknown, because the client did not report whether it committed the write";
-            return Ok(is_overdue.then(|| WriteOutcome::Unknown(cause.into())));
+            return Ok(self.is_overdue(record).then(|| WriteOutcome::Unknown(cause.into())));
         };
         decode_record(&object.body).map_err(|error| RuntimeError::from_unreadable(&location, error))
     }

@@ -139,8 +139,7 @@ impl QueryClient {
         let reads = stream::iter(&recorded_ids - &ended_ids).map(|query_id| self.read_stored_query(query_id));
         let records: Vec<_> =
             reads.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).map(separate_read_error).try_collect().await?;
-        let now_unix_ms = self.platform.synchronize_clock().get_unix_ms();
-        Ok(records.into_iter().flatten().filter(|stored| now_unix_ms < stored.record.deadline_unix_ms).collect())
+        Ok(records.into_iter().flatten().filter(|stored| !self.is_overdue(&stored.record)).collect())
     }
 
     async fn list_recorded_and_ended_ids(&self) -> Result<(BTreeSet<QueryId>, BTreeSet<QueryId>), RuntimeError> {

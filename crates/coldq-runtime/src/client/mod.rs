@@ -6,6 +6,7 @@ mod maintenance;
 mod progress;
 mod result;
 mod supervision;
+mod unrecorded;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -24,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use self::handle::HandleState;
 pub use self::handle::QueryHandle;
 pub(crate) use self::handle::create_cancellation;
+use self::history::create_blank_record;
 pub use self::history::{HistoryEntry, HistoryFilter};
 pub use self::maintenance::GarbageReport;
 pub use self::progress::{QueryProgress, StageProgress};
@@ -125,7 +127,8 @@ impl QueryClient {
         Self { policy, ..self }
     }
 
-    /// Launches a query, and returns once its record is stored. The launch does not wait for the record.
+    /// Launches a query, and returns once its record is stored. The launch of an attached read does not wait for the
+    /// record: see [`unrecorded`].
     pub async fn submit_query(
         &self,
         mut request: QueryRequest,
@@ -151,8 +154,15 @@ impl QueryClient {
             is_write: request.is_write,
             context: request.context.clone(),
         };
-        let CompiledPlan { plan, payload, blob_parts } =
-            compile_plan(graph, &record, &request, &self.deployment, &self.policy, ticket_id)?;
+        let CompiledPlan { plan, payload, blob_parts } = compile_plan(
+            graph,
+            &record,
+            &request,
+            &self.deployment,
+            &self.policy,
+            ticket_id,
+            platform.get_clock_offset_ms(),
+        )?;
         let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
         // Once a worker is invoked, only a stored outcome can end the query.
         if query.is_timeout_due() {
@@ -160,11 +170,20 @@ impl QueryClient {
         }
         let roots =
             if request.is_detached { 0..query.plan.count_coordinators() } else { query.plan.list_children(None) };
-        let supervised = SupervisedQuery::launch(query.clone(), roots);
         let store_record = || store_record(&query, &record, &request.input_query_ids);
-        let store_query = async { futures::try_join!(store_record(), store_scratch(&query, blob_parts)).map(drop) };
-        let stored = limit_submission(query.wait_until_timeout_due(), &request.interrupt, store_query);
-        let state = match stored.await {
+        let is_record_first = request.is_detached || request.is_write;
+        let store_record_if = async |condition: bool| if condition { store_record().await } else { Ok(()) };
+        let prepare_launch =
+            async { futures::try_join!(store_record_if(is_record_first), query.prepare_plan()).map(drop) };
+        let mut stored = limit_submission(query.wait_until_timeout_due(), &request.interrupt, prepare_launch).await;
+        let supervised = SupervisedQuery::launch(query.clone(), if stored.is_ok() { roots } else { 0..0 });
+        if stored.is_ok() {
+            let store_query = async {
+                futures::try_join!(store_record_if(!is_record_first), store_scratch(&query, blob_parts)).map(drop)
+            };
+            stored = limit_submission(query.wait_until_timeout_due(), &request.interrupt, store_query).await;
+        }
+        let state = match stored {
             Err(error) => {
                 let failure = if query.is_timeout_due() {
                     query.describe_timeout(None)
@@ -173,7 +192,7 @@ impl QueryClient {
                 } else {
                     convert_to_failure(&error)
                 };
-                // Workers have started, so only the stored outcome tells whether the query has failed.
+                // Workers may have started, or the record may be stored, so only the stored outcome tells whether the query has failed.
                 let outcome = match supervised.retry_failure_commit(failure, &request.interrupt).await {
                     Err(RuntimeError::Cloud(_)) if !error.is_retryable() => return Err(error.into()),
                     outcome => outcome?,
@@ -183,7 +202,7 @@ impl QueryClient {
                     return Err(error.into());
                 }
                 outcome.result.as_ref().map_err(Clone::clone)?;
-                // A result without a record cannot be read again.
+                // Only the record tells the history what the query was.
                 let stored = limit_submission(
                     tokio::time::sleep(supervised.get_commit_timeout()),
                     &request.interrupt,
@@ -215,7 +234,16 @@ impl QueryClient {
     /// cannot supervise the workers, and returns only once the query has ended.
     pub async fn open_query(&self, query_id: QueryId) -> Result<QueryHandle, RuntimeError> {
         let find_outcome = || read_outcome(&self.platform, &self.deployment, query_id);
-        let (stored, mut outcome) = futures::try_join!(self.read_stored_query(query_id), find_outcome())?;
+        let (stored, mut outcome) = loop {
+            match self.find_query(query_id).await? {
+                (Some(stored), outcome) => break (stored, outcome),
+                (None, Some(outcome)) => {
+                    let (record, state) = (create_blank_record(query_id), HandleState::Ended(outcome.into()));
+                    return Ok(QueryHandle { record, state });
+                }
+                (None, None) => tokio::time::sleep(unrecorded::POLL_INTERVAL).await,
+            }
+        };
         let state = loop {
             if let Some(outcome) = outcome {
                 break HandleState::Ended(outcome.into());
@@ -230,7 +258,10 @@ impl QueryClient {
 
     /// Commits a cancellation. Returns the stored outcome, which is another one if the query had already ended.
     pub async fn cancel_query(&self, query_id: QueryId) -> Result<Outcome, RuntimeError> {
-        self.commit_failure(&self.read_stored_query(query_id).await?, create_cancellation()).await
+        match self.find_query(query_id).await? {
+            (Some(stored), _) => self.commit_failure(&stored, create_cancellation()).await,
+            (None, _) => self.commit_undiagnosed_failure(query_id, create_cancellation()).await,
+        }
     }
 
     /// Returns `None` if the plan is damaged, has another version's format, or belongs to another installation, as in a
@@ -242,7 +273,8 @@ impl QueryClient {
         let is_own = plan.deployment.locate_outcome(plan.query_id)
             == self.deployment.locate_outcome(stored.record.query_id)
             && plan.deployment.installation_name == self.deployment.installation_name;
-        let create_query = || Query::new(self.platform.synchronize_clock(), plan, stored.launch.clone(), None);
+        let platform = self.platform.align_clock(plan.launched_unix_ms, plan.client_clock_offset_ms);
+        let create_query = || Query::new(platform, plan, stored.launch.clone(), None);
         is_own.then(|| SupervisedQuery::attach(Arc::new(create_query())))
     }
 
@@ -250,15 +282,29 @@ impl QueryClient {
         if let Some(query) = self.attach_query(stored) {
             return query.commit_failure(failure).await;
         }
+        self.commit_undiagnosed_failure(stored.record.query_id, failure).await
+    }
+
+    async fn commit_undiagnosed_failure(
+        &self,
+        query_id: QueryId,
+        failure: QueryFailure,
+    ) -> Result<Outcome, RuntimeError> {
         let finished_unix_ms = self.platform.synchronize_clock().get_unix_ms();
         let outcome = Outcome { finished_unix_ms, result: Err(failure), statistics: Default::default() };
-        Ok(create_outcome(&self.platform, &self.deployment, stored.record.query_id, outcome).await?.outcome)
+        Ok(create_outcome(&self.platform, &self.deployment, query_id, outcome).await?.outcome)
+    }
+
+    /// Returns true if the deadline of `record` has passed by both this machine's clock and the store's.
+    fn is_overdue(&self, record: &QueryRecord) -> bool {
+        self.platform.align_clock(record.started_unix_ms, 0).get_unix_ms() >= record.deadline_unix_ms
     }
 
     /// Returns `None` before the deadline.
     async fn commit_overdue_timeout(&self, stored: &StoredQuery) -> Result<Option<Outcome>, RuntimeError> {
         let QueryRecord { started_unix_ms, deadline_unix_ms, .. } = stored.record;
-        if self.platform.synchronize_clock().get_unix_ms() < deadline_unix_ms {
+        let is_running = |attached: SupervisedQuery| attached.query.platform.get_unix_ms() < deadline_unix_ms;
+        if !self.is_overdue(&stored.record) || self.attach_query(stored).is_some_and(is_running) {
             return Ok(None);
         }
         self.commit_failure(stored, describe_timeout(started_unix_ms..deadline_unix_ms)).await.map(Some)

@@ -184,7 +184,7 @@ impl SupervisedQuery {
             }
             // If this fails, the coordinators invoke it once the lease has expired. It is not repeated here, since a call
             // that has failed may have started a watchdog.
-            timeout(LAUNCH_TIMEOUT * 2 + START_TIMEOUT, query.enqueue_watchdog()).await.ok();
+            timeout(LAUNCH_TIMEOUT * 2 + START_TIMEOUT, query.enqueue_watchdog(0)).await.ok();
         };
         let outcome = tokio::select! {
             biased;

@@ -33,6 +33,7 @@ pub fn compile_plan(
     deployment: &Deployment,
     policy: &Policy,
     ticket_id: Option<QueryId>,
+    client_clock_offset_ms: i64,
 ) -> Result<CompiledPlan, RuntimeError> {
     graph.validate_stages().map_err(RuntimeError::InvalidGraph)?;
     let mut graph = graph.clone();
@@ -45,6 +46,7 @@ pub fn compile_plan(
         started_unix_ms: record.started_unix_ms,
         launched_unix_ms: record.query_id.get_created_unix_ms(),
         deadline_unix_ms: record.deadline_unix_ms,
+        client_clock_offset_ms,
         cost_limit_dollars: record.cost_limit_dollars,
         records_timeline: request.records_timeline,
         planning_usage: request.planning_usage,

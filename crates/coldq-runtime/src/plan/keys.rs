@@ -4,25 +4,27 @@
 //! |---|---|---|
 //! | `running.N` | | Exists until the outcome does |
 //! | `blobs.N` | | Programs and task parameters |
+//! | `plan.PHASES` | | A plan with this many phases that is too large for a payload |
 //! | `commit.STAGE.SHARD.TASK` | `If-None-Match` | A task's output |
 //! | `list.STAGE.COORDINATOR` | | The sizes of the commits that a coordinator has seen |
 //! | `segment.ATTEMPT.N` | | Output that a commit refers to |
 //! | `claim.STAGE.TASK.N` | `If-None-Match` | A consumer is running the task |
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
 //! | `heartbeat.secondary.ID.WORKER.GENERATION` | | The usage of a watchdog or a duplicate |
+//! | `heartbeat.task.CALL.WORKER.GENERATION` | | The state of a task call, until its parent has the response |
 //! | `client` | | The lease of the client that has launched the query |
 //! | `launch.WORKER` | `If-None-Match` | A launcher of a later phase is invoking its roots, from this one on |
 //! | `throttled.STAGE` | `If-None-Match` | The first refused worker of the phase that starts with this stage |
-//! | `queue.STAGE.WORKER.GENERATION` | `If-None-Match` | A parent is invoking its tasks of that phase |
-//! | `lease.CALL` | | The time at which the invocation of one such task was running |
+//! | `queue.STAGE.WORKER.GENERATION[.LOST_RUN]` | `If-None-Match` | A parent is invoking its tasks of that phase |
 //! | `permit.KIND.N` | `If-None-Match` | One of the query's permits for further invocations is used |
-//! | `watchdog.GENERATION` | `If-None-Match` | A process is invoking this watchdog |
+//! | `watchdog.GENERATION` | `If-None-Match` | A process is invoking this watchdog, or has done so if it is empty |
 //! | `failure` | `If-None-Match` | A worker is about to commit a failure |
 //! | `cleanup` | `If-None-Match` | A worker is about to delete all of these |
 
 use std::fmt;
 
 use coldq_aws::ObjectLocation;
+use coldq_protocol::{Deployment, QueryId};
 
 use super::{MAX_COORDINATOR_COUNT, Phase, Plan, TaskId};
 use crate::admission::locate_ticket;
@@ -30,6 +32,7 @@ use crate::commit_object::SegmentId;
 use crate::launch_limit::PermitKind;
 
 pub const SECONDARY_GROUP: &str = "secondary";
+pub const TASK_GROUP: &str = "task";
 /// Workers that poll one copy of the running signal, each about once a second.
 const WORKER_COUNT_PER_SIGNAL: u32 = 256;
 /// Up to this many workers poll the outcome key itself.
@@ -42,12 +45,23 @@ impl TaskId {
     }
 }
 
+/// Returns the prefix of a query's scratch objects in one of its buckets. The roots' heartbeats have `bucket_index` 0.
+pub fn locate_query_scratch(deployment: &Deployment, query_id: QueryId, bucket_index: u32) -> ObjectLocation {
+    let first_bucket_index = query_id.get_random_bits() % deployment.scratch_bucket_count;
+    let mut location = deployment.locate_scratch_prefix(first_bucket_index + bucket_index);
+    location.key = format!("{}{query_id}.", location.key);
+    location
+}
+
 impl Plan {
     fn locate_scratch(&self, bucket_index: u32, name: fmt::Arguments) -> ObjectLocation {
-        let first_bucket_index = self.query_id.get_random_bits() % self.deployment.scratch_bucket_count;
-        let mut location = self.deployment.locate_scratch_prefix(first_bucket_index + bucket_index % self.bucket_count);
-        location.key = format!("{}{}.{name}", location.key, self.query_id);
+        let mut location = locate_query_scratch(&self.deployment, self.query_id, bucket_index % self.bucket_count);
+        location.key = format!("{}{name}", location.key);
         location
+    }
+
+    pub fn locate_plan(&self, phase_count: usize) -> ObjectLocation {
+        self.locate_scratch(0, format_args!("plan.{phase_count}"))
     }
 
     /// Returns the prefixes that together hold all scratch objects of the query.
@@ -93,12 +107,21 @@ impl Plan {
         self.locate_scratch(self.bucket_count / 2, format_args!("throttled.{}", phase.first_stage_index))
     }
 
-    pub fn locate_queue_claim(&self, phase: &Phase, worker_index: u32, generation: u32) -> ObjectLocation {
-        self.locate_scratch(worker_index, format_args!("queue.{}.{worker_index}.{generation}", phase.first_stage_index))
+    /// `lost_start_ms` identifies the earlier run of which an invocation is the launcher's retry.
+    pub fn locate_queue_claim(
+        &self,
+        phase: &Phase,
+        worker_index: u32,
+        generation: u32,
+        lost_start_ms: Option<u32>,
+    ) -> ObjectLocation {
+        let (stage_index, run) =
+            (phase.first_stage_index, lost_start_ms.map(|ms| format!(".{ms}")).unwrap_or_default());
+        self.locate_scratch(worker_index, format_args!("queue.{stage_index}.{worker_index}.{generation}{run}"))
     }
 
-    pub fn locate_task_lease(&self, call_id: u64) -> ObjectLocation {
-        self.locate_scratch(call_id as u32, format_args!("lease.{call_id:016x}"))
+    pub fn locate_task_heartbeat(&self, id: u32, worker_index: u32, generation: u32) -> ObjectLocation {
+        self.locate_scratch(id, format_args!("heartbeat.{TASK_GROUP}.{id}.{worker_index}.{generation}"))
     }
 
     pub fn locate_client_lease(&self) -> ObjectLocation {

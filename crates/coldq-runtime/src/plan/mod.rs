@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use blobs::{BlobLayout, BlobPosition, Blobs, decode_blob, decode_index_entry, decompress_blob, encode_blob};
 pub use compile::{CompiledPlan, compile_plan};
 pub use inputs::{CommitList, InputSource};
-pub use keys::SECONDARY_GROUP;
+pub use keys::{SECONDARY_GROUP, TASK_GROUP, locate_query_scratch};
 pub use launch_tree::{CLIENT_CALL_INTERVAL, LaunchTree, WORKER_CALL_INTERVAL};
 pub use payload::{Invocation, Reply, Role, SharedPayload, TaskCall};
 pub use phase::{Phase, PhaseLog, StagePlan};
@@ -46,6 +46,8 @@ pub struct Plan {
     pub started_unix_ms: u64,
     pub launched_unix_ms: u64,
     pub deadline_unix_ms: u64,
+    /// The query's clock minus that of the launching client's machine. See [`crate::Platform::align_clock`].
+    pub client_clock_offset_ms: i64,
     pub cost_limit_dollars: Option<f64>,
     pub records_timeline: bool,
     /// What the client used before the launch.
@@ -159,6 +161,11 @@ impl Plan {
 
     pub fn get_owner(&self, task: TaskId) -> u32 {
         self.get_phase(task.stage_index).get_owner(task)
+    }
+
+    pub fn has_scan_task(&self, worker_index: u32) -> bool {
+        let is_scan = |stage: &StagePlan| self.has_parameters(stage) || stage.inputs.is_empty();
+        self.list_tasks(worker_index).iter().any(|task| is_scan(self.get_stage(task.stage_index)))
     }
 
     /// Returns a worker's tasks in the order in which it runs them.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldq_aws::ObjectLocation;
 use coldq_protocol::schedule::StageKind;
 use coldq_protocol::{Outcome, Piece, Stage, Usage, base64_bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -41,8 +42,9 @@ pub enum Role {
     Worker,
     /// Runs and commits one of the tasks that the worker queues as a parent.
     Task(TaskCall),
-    /// Computes one piece of one of the worker's tasks, and returns it in its response.
-    Helper { task: TaskId, piece: Piece },
+    /// Computes one piece of one of the worker's tasks, and returns it in its response. The copy of a lagging
+    /// attempt has a `max_duration`. If it needs longer, it lags too, although a slow link does not show as slowness.
+    Helper { task: TaskId, piece: Piece, max_duration: Option<Duration> },
     /// Takes the place of a coordinator of a query without a client. It is an `Event`, which the launcher runs again if it is lost too.
     Watchdog,
 }
@@ -50,7 +52,7 @@ pub enum Role {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskCall {
     pub task: TaskId,
-    /// Names the lease that the invocation renews after each `lease_interval`.
+    /// Names the heartbeat that the invocation writes at least once in each `lease_interval`.
     pub call_id: u64,
     pub lease_interval: Duration,
     /// For how long the parent expects to have tasks of the stage that wait for a slot.
@@ -71,6 +73,9 @@ pub struct Invocation {
     /// True if nobody reads the response, and the launcher repeats the invocation if it fails.
     #[serde(default)]
     pub is_event: bool,
+    /// Set if the plan is too large for a payload. That of `shared` is then empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan_location: Option<ObjectLocation>,
     pub shared: SharedPayload,
 }
 
@@ -86,6 +91,9 @@ pub struct Reply {
     pub is_task_committed: bool,
     /// True if that invocation has spent most of its time waiting for a core.
     pub is_contended: bool,
+    /// True if it has written a heartbeat. The parent of a [`Role::Task`] deletes that, and records `usage` instead.
+    #[serde(default)]
+    pub has_heartbeat: bool,
     /// Set if the invocation failed before it had stored a heartbeat, so that only this response shows that it ran.
     #[serde(default)]
     pub unrecorded_error: Option<String>,

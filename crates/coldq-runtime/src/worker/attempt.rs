@@ -31,6 +31,8 @@ use crate::report::Report;
 /// The delays between this many attempts add up to 13 s, which outlasts the failover of a store node.
 const MAX_ATTEMPT_COUNT: u32 = 9;
 const INITIAL_ATTEMPT_DELAY: Duration = Duration::from_millis(50);
+/// The store client repeats a throttled request for longer than this, so a shorter attempt has failed for another cause.
+const MIN_THROTTLED_DURATION: Duration = Duration::from_secs(60);
 /// The client uploads the blobs while the workers start. They stay missing if it was killed first.
 const BLOB_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -154,11 +156,15 @@ impl Worker {
         let own_kind = if self.generation > 0 { AttemptKind::Backup } else { AttemptKind::Planned };
         let mut attempt_count = 0;
         loop {
+            let started_at = Instant::now();
             let result = match mode {
                 TaskMode::Own => self.attempt_whole_task(task, own_kind).await,
                 TaskMode::Stolen => self.attempt_whole_task(task, AttemptKind::Stolen).await,
             };
-            attempt_count += 1;
+            // Throttling is repeated until the deadline.
+            let is_throttled =
+                started_at.elapsed() > MIN_THROTTLED_DURATION && self.query.platform.is_throttled_since(started_at);
+            attempt_count += u32::from(!is_throttled);
             let Err(TaskError::Transient(cause)) = result else {
                 return result;
             };
@@ -173,7 +179,7 @@ impl Worker {
                 let message = format!("task {task_index} of stage {stage_index} failed {attempt_count} times: {cause}");
                 return Err(TaskError::Deterministic(message));
             }
-            sleep(self.query.platform.add_jitter(INITIAL_ATTEMPT_DELAY * (1 << (attempt_count - 1)))).await;
+            sleep(self.query.platform.add_jitter(INITIAL_ATTEMPT_DELAY * (1 << attempt_count.saturating_sub(1)))).await;
         }
     }
 

@@ -20,7 +20,7 @@ use crate::error::classify_cloud_error;
 use crate::final_usage::compute_success_usage;
 use crate::plan::{InputSource, Role, TaskId};
 use crate::report::Report;
-use crate::usage_ledger::{InvocationKey, UsageSample};
+use crate::usage_ledger::{EXIT_USAGE, InvocationKey, UsageSample};
 
 /// The first check of whether an attempt that takes longer than its peers has been overtaken.
 const MIN_OVERTAKEN_CHECK_DELAY: Duration = Duration::from_secs(1);
@@ -32,7 +32,9 @@ impl Worker {
     pub fn sample_usage(&self, task: TaskId) -> (InvocationKey, UsageSample) {
         let (worker_index, generation, start_ms) = (self.index, self.generation, self.start_timeline_ms);
         let usage = self.measure_usage();
-        let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or(usage));
+        // Until the claim is decided, the losing twin has also got this far, and sends its commit too.
+        let estimate_twin_usage = || usage.add_scaled(&EXIT_USAGE, 1.0);
+        let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or_else(estimate_twin_usage));
         let usage =
             usage.add_scaled(&self.estimate_helper_usage(), 1.0).add_scaled(&self.task_calls.estimate_usage(), 1.0);
         let recorded_helper_usage = self.estimate_recorded_helper_usage();

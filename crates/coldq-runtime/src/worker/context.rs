@@ -13,6 +13,7 @@ use coldq_protocol::{Outcome, QueryFailure, TaskExecutor, Usage};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::activity::RunningAttempts;
 use super::forecast::PredictedEnd;
@@ -24,7 +25,7 @@ use super::scope::Scope;
 use super::stopwatch::Stopwatch;
 use super::waves::TaskCalls;
 use crate::plan::{Invocation, Phase, Role, TaskId};
-use crate::platform::find_median;
+use crate::platform::{MAX_UNNOTICED_SKEW_MS, find_median};
 use crate::query::Query;
 use crate::supervisor::{LaunchMode, Supervisor};
 use crate::{Platform, RuntimeError};
@@ -58,6 +59,8 @@ pub enum WorkerEnd {
     },
     /// The store does not answer, or the executor has halted, so the invocation fails and is replaced.
     Disconnected(CloudError),
+    /// This machine's clock is not the query's, so the invocation starts again on this platform.
+    ClockCorrected(Box<Platform>),
 }
 
 pub struct Worker {
@@ -70,11 +73,16 @@ pub struct Worker {
     /// From the call until the start of this invocation.
     pub start_delay: Duration,
     pub is_payload_stale: bool,
+    pub issued_unix_ms: u64,
+    /// Cancelled once the clock agrees with that of the caller or of the store. Until then it ends no query.
+    pub clock_verified: CancellationToken,
     /// See [`Invocation::is_event`].
     pub is_event: bool,
     /// See [`crate::heartbeat::Heartbeat::secondary_id`].
     pub secondary_id: OnceLock<u32>,
     pub start_timeline_ms: u32,
+    /// If this is the launcher's retry of an `Event`: the `start_timeline_ms` of the run whose heartbeat has expired.
+    pub lost_start_ms: OnceLock<u32>,
     pub children: Supervisor,
     /// Set for a coordinator, which stands in for a client that has gone.
     pub roots: Option<Supervisor>,
@@ -122,9 +130,14 @@ impl Worker {
         executor: Arc<dyn TaskExecutor>,
         scope: Scope,
     ) -> Result<Self, RuntimeError> {
-        let Invocation { worker_index: index, generation, role, issued_unix_ms, is_event, shared } = invocation;
+        let Invocation { worker_index: index, generation, role, issued_unix_ms, is_event, shared, .. } = invocation;
         let start_delay = platform.get_time_since(issued_unix_ms);
         let is_payload_stale = start_delay > STALE_PAYLOAD_AGE;
+        let clock_verified = CancellationToken::new();
+        let is_plausible = !is_payload_stale && platform.get_unix_ms() + MAX_UNNOTICED_SKEW_MS >= issued_unix_ms;
+        if is_plausible || platform.get_clock_offset_ms() != 0 {
+            clock_verified.cancel();
+        }
         let query = Arc::new(Query::new(platform, shared.decode_plan()?, shared, Some(index)));
         let mode = match generation {
             0 if is_payload_stale => LaunchMode::LaunchMissing,
@@ -142,8 +155,11 @@ impl Worker {
             role,
             start_delay,
             is_payload_stale,
+            issued_unix_ms,
+            clock_verified,
             is_event,
             secondary_id: OnceLock::new(),
+            lost_start_ms: OnceLock::new(),
             start_timeline_ms: query.get_timeline_ms(),
             children: Supervisor::new(query.clone(), Some(index), query.plan.list_children(Some(index)), mode),
             roots: is_coordinator.then(|| Supervisor::new(query.clone(), None, other_roots, standby_mode)),

@@ -12,6 +12,7 @@ use super::context::Worker;
 use crate::call_log::MAX_REGISTRATION_DURATION;
 use crate::cost_limit::compute_worker_rate;
 use crate::heartbeat::{WorkerProgress, WorkerState, encode_heartbeat};
+use crate::plan::Role;
 
 /// In a wider query, the first heartbeat is sent without a GET beside it, and a late invocation may take its key over.
 const MAX_CLAIMING_WORKER_COUNT: u32 = 32;
@@ -84,8 +85,12 @@ impl Worker {
         self.count_running_helpers() + self.task_calls.count_open_calls() > 0
     }
 
+    fn measure_usage_with_task_calls(&self) -> Usage {
+        self.measure_usage().add_scaled(&self.task_calls.estimate_usage(), 1.0)
+    }
+
     pub fn sample_recorded_usage(&self) -> RecordedUsage {
-        RecordedUsage { usage: self.measure_usage(), has_helpers: self.has_open_calls() }
+        RecordedUsage { usage: self.measure_usage_with_task_calls(), has_helpers: self.has_open_calls() }
     }
 
     /// Returns true if a heartbeat is due because of requests, fees or helpers, which a census cannot extrapolate.
@@ -93,8 +98,9 @@ impl Worker {
         if *has_helpers != self.has_open_calls() {
             return true;
         }
-        let (plan, usage) = (&self.query.plan, self.measure_usage().add_scaled(recorded_usage, -1.0));
-        let share_dollars = plan.cost_limit_dollars.unwrap_or(f64::INFINITY) / f64::from(plan.count_workers());
+        let (plan, usage) = (&self.query.plan, self.measure_usage_with_task_calls().add_scaled(recorded_usage, -1.0));
+        let share_count = if let Role::Task(_) = self.role { plan.get_width() } else { plan.count_workers() };
+        let share_dollars = plan.cost_limit_dollars.unwrap_or(f64::INFINITY) / f64::from(share_count);
         let max_dollars = (recorded_usage.compute_cost_dollars() * MAX_UNRECORDED_COST_FRACTION)
             .min(share_dollars * MAX_UNRECORDED_LIMIT_FRACTION);
         Usage { worker_seconds: 0.0, ..usage }.compute_cost_dollars() > max_dollars.max(compute_worker_rate(1))

@@ -20,6 +20,11 @@ impl Scope {
         (Self { sender }, driver)
     }
 
+    /// The future runs until it ends, or until the scope does.
+    pub fn spawn_detached(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.sender.unbounded_send(future.boxed()).ok();
+    }
+
     /// Dropping the handle cancels the future. The handle never resolves if the scope ends first.
     pub fn spawn_future<T: Send + 'static>(
         &self,
@@ -33,7 +38,7 @@ impl Scope {
                 output = future => drop(output_sender.send(output)),
             }
         };
-        self.sender.unbounded_send(run_until_cancelled.boxed()).ok();
+        self.spawn_detached(run_until_cancelled);
         Box::pin(async move {
             match output_receiver.await {
                 Ok(output) => output,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{CloudError, CloudErrorKind, ObjectSummary};
-use coldq_protocol::{FailureKind, Outcome, QueryFailure};
+use coldq_protocol::{FailureKind, Outcome, QueryFailure, ResultManifest};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -85,6 +85,7 @@ impl Worker {
                 Reply { unrecorded_error: Some(error.to_string()), ..Reply::default() }
             }
             WorkerEnd::Disconnected(error) => return Err(error),
+            WorkerEnd::ClockCorrected(_) => Reply::default(),
             WorkerEnd::OutcomeSeen => self.exit_ended_query(None).await,
             WorkerEnd::OutcomeCommitted(outcome) => self.exit_ended_query(Some(*outcome)).await,
             WorkerEnd::TimedOut => {
@@ -286,5 +287,6 @@ impl Worker {
 
 /// A response may have 6 MB. Inline result parts have at most 2 MiB, and other entries about 300 bytes.
 fn is_small(outcome: &Outcome) -> bool {
-    outcome.statistics.attempts.len() + outcome.result.as_ref().map_or(0, |manifest| manifest.parts.len()) < 4000
+    let count_entries = |manifest: &ResultManifest| manifest.parts.len() + manifest.schema.len() / 200;
+    outcome.statistics.attempts.len() + outcome.result.as_ref().map_or(0, count_entries) < 4000
 }

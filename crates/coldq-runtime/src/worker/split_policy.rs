@@ -6,6 +6,7 @@
 //! | It is among the last | Six for each peer that has committed beyond the first half, shared among the running ones |
 //! | It is far behind: it would end after all its peers | Up to four, once a fifth of its peers have committed |
 //! | The platform runs its worker slowly | Any number, once a few peers have committed, unless most workers are slow too |
+//! | It is the copy of an attempt that cannot be divided, and lags nearly as much | Two further copies |
 //!
 //! Waits for a core or for the store are no work. So a wait that the peers share divides nothing until some of them have
 //! ended. Helpers would otherwise slow the other tasks down, which would then be divided too.
@@ -23,6 +24,7 @@ use super::context::Worker;
 use super::forecast::{CONTENTION_FACTOR, Estimate, PredictedEnd, RateHistory, RateSample};
 use crate::failure_detector::compute_congestion_margin;
 use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
+use crate::plan::Role;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The permits, the calls, the slowest of the cold starts, and the responses.
@@ -55,6 +57,8 @@ const MIN_UNDERESTIMATE_FACTOR: f64 = 1.5;
 const MIN_LAG_FRACTIONS: [f64; 2] = [0.2, 0.5];
 /// More running tasks than this would get under four of 512 helpers each, and the undivided ones would end as late.
 const MAX_DIVIDING_COUNT: f64 = 128.0;
+/// The copies of an attempt that cannot be divided, if its worker is slow. One copy would be slow as often as a worker is.
+const HEDGED_COPY_COUNT: u32 = 2;
 /// If a GET and a LIST take longer, the store is overloaded, and helpers would only add to its load.
 const MAX_CHECK_DURATION: Duration = Duration::from_millis(1000);
 
@@ -67,6 +71,17 @@ pub struct SplitPlan {
     pub seconds: f64,
     /// True if the reason is the task's work or a slow worker, and not a wait that overload may cause.
     pub has_local_cause: bool,
+    /// The helpers that each piece gets at once.
+    pub copy_count: u32,
+    /// See [`Role::Helper`].
+    pub max_copy_duration: Option<Duration>,
+}
+
+impl SplitPlan {
+    pub fn new(piece_count: u32, seconds: f64) -> Self {
+        let helper_count = piece_count;
+        Self { piece_count, helper_count, seconds, has_local_cause: false, copy_count: 1, max_copy_duration: None }
+    }
 }
 
 /// Everything that the decision depends on, apart from the peers' commits.
@@ -90,6 +105,8 @@ struct Conditions {
     affordable_count: u32,
     /// See [`crate::Policy::divides_early`].
     divides_early: bool,
+    /// See [`Role::Helper`].
+    max_duration: Option<Duration>,
 }
 
 impl Conditions {
@@ -102,12 +119,30 @@ impl Conditions {
         let useful_count = (work_seconds / setup_seconds.max(MIN_PIECE_SECONDS)) as u32;
         let piece_count = useful_count.min(self.max_piece_count).max(1).min(allowed_count as u32);
         let seconds = HELPER_OVERHEAD_SECONDS + setup_seconds + work_seconds / f64::from(piece_count);
-        (piece_count > 0 && seconds < max_seconds).then_some(SplitPlan {
-            piece_count,
-            helper_count: piece_count,
-            seconds,
-            has_local_cause: self.estimate.is_slow,
-        })
+        (piece_count > 0 && seconds < max_seconds)
+            .then(|| SplitPlan { has_local_cause: self.estimate.is_slow, ..SplitPlan::new(piece_count, seconds) })
+    }
+
+    /// Protects the plan of a lagging attempt against a slow helper, if its only piece has no sibling to compare with.
+    fn hedge_only_copy(&self, plan: SplitPlan) -> SplitPlan {
+        let Estimate { is_slow, running_seconds, remaining_seconds, .. } = self.estimate;
+        // Without faster peers, a wait may be the task's own, as that for thousands of small reads.
+        if plan.piece_count > 1 || self.can_resume || !is_slow && self.peer_count == 0 {
+            return plan;
+        }
+        // Halfway, on a logarithmic scale, from the duration on a healthy worker to that on this one.
+        let max_seconds = (plan.seconds * (running_seconds + remaining_seconds)).sqrt();
+        let max_copy_duration = Some(Duration::from_secs_f64(max_seconds));
+        SplitPlan { copy_count: if is_slow { HEDGED_COPY_COUNT } else { 1 }, max_copy_duration, ..plan }
+    }
+
+    /// Returns a plan if the attempt is the copy of a lagging one, and lags too.
+    fn plan_further_copies(&self) -> Option<SplitPlan> {
+        let Estimate { remaining_seconds, has_rate, is_contended, is_slow, .. } = self.estimate;
+        let max_seconds = self.max_duration?.as_secs_f64();
+        let is_late = has_rate && !is_contended && !self.is_delay_shared && remaining_seconds > max_seconds;
+        let plan = SplitPlan::new(1, remaining_seconds);
+        is_late.then_some(SplitPlan { has_local_cause: is_slow, copy_count: HEDGED_COPY_COUNT, ..plan })
     }
 
     /// Returns a plan if the attempt would end after the peers that still run, even if its neighbors ended.
@@ -137,17 +172,20 @@ impl Conditions {
         let is_worthwhile = running_count <= MAX_DIVIDING_COUNT
             && estimate.remaining_seconds > MIN_LAG_FRACTIONS[0] * estimate.running_seconds;
         let work_plan = work_plan.filter(|_| is_worthwhile).map(|plan| SplitPlan { has_local_cause: true, ..plan });
+        let is_waiting = !estimate.is_contended && estimate.remaining_seconds > 2.0 * estimate.remaining_work_seconds;
         if let Some(plan) = self.plan_early_split(committed_fraction).filter(|_| work_plan.is_none()) {
-            return Some(plan);
+            return Some(if is_waiting { self.hedge_only_copy(plan) } else { plan });
         }
         // The caller repeats a late piece, but a slow helper knows that sooner.
         let is_piece = self.sibling_count.is_some();
+        if let Some(plan) = self.plan_further_copies().filter(|_| work_plan.is_none_or(|plan| plan.piece_count == 1)) {
+            return Some(plan);
+        }
         // A wait that most peers have not had is the local machine's, and does not end with their tasks.
         let is_among_last = committed_fraction >= MIN_TAIL_FRACTION && self.peer_count > 0;
         if is_piece && !estimate.is_slow || self.is_delay_shared || self.is_congested && !is_among_last {
             return work_plan;
         }
-        let is_waiting = !estimate.is_contended && estimate.remaining_seconds > 2.0 * estimate.remaining_work_seconds;
         let [is_lagging, is_far_behind] =
             MIN_LAG_FRACTIONS.map(|fraction| estimate.remaining_seconds > fraction * estimate.running_seconds);
         if !is_lagging || self.peer_count == 0 && !is_waiting {
@@ -167,7 +205,9 @@ impl Conditions {
         };
         let speedup =
             if estimate.is_contended && !self.can_resume && !is_among_last { CONTENTION_FACTOR.into() } else { 1.0 };
+        let is_slow_or_waiting = estimate.is_slow || is_waiting;
         let lag_plan = self.plan_pieces(allowed_count, estimate.remaining_seconds / speedup / MIN_GAIN_FACTOR);
+        let lag_plan = lag_plan.map(|plan| if is_slow_or_waiting { self.hedge_only_copy(plan) } else { plan });
         lag_plan.into_iter().chain(work_plan).max_by_key(|plan| plan.piece_count)
     }
 }
@@ -301,6 +341,10 @@ impl Worker {
             sibling_count: (piece != Piece::WHOLE_TASK).then(|| piece.estimate_piece_count()),
             cost_model: CostModel { max_task_count, ..plan.graph.cost_model },
             divides_early: plan.policy.divides_early,
+            max_duration: match self.role {
+                Role::Helper { task, max_duration, .. } if task == attempt.task => max_duration,
+                _ => None,
+            },
             affordable_count: self.query.count_affordable_helpers(),
             is_delay_shared: match estimate.is_slow {
                 true => self.are_peers_slow.load(Ordering::Relaxed),

@@ -40,13 +40,18 @@ impl Worker {
         WorkerEnd::Expired { exit_deadline: Instant::now() + get_remaining_time().mul_f64(MAX_REPLACEMENT_FRACTION) }
     }
 
-    /// Returns at `end_time`. The clocks also advance while the process is paused, which shows as a late sample.
+    /// Returns at `end_time`. The clocks also advance while the process is paused, which shows as a late sample. An
+    /// interval that ends with a throttled request does not count.
     async fn measure_unpaused_busy_time(&self, end_time: Instant, interval: Duration) -> Duration {
         let (mut total_time, mut previous_time) = (Duration::ZERO, Duration::ZERO);
         while Instant::now() < end_time {
-            sleep_until(end_time.min(Instant::now() + interval)).await;
+            let started_at = Instant::now();
+            sleep_until(end_time.min(started_at + interval)).await;
             let busy_time = self.get_busy_time();
-            total_time += busy_time.saturating_sub(std::mem::replace(&mut previous_time, busy_time)).min(interval * 2);
+            let added_time = busy_time.saturating_sub(std::mem::replace(&mut previous_time, busy_time));
+            if !self.query.platform.is_throttled_since(started_at) {
+                total_time += added_time.min(interval * 2);
+            }
         }
         total_time
     }

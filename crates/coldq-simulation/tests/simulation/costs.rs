@@ -319,3 +319,18 @@ fn reported_cost_of_short_detached_queries_agrees_with_the_meters() {
         assert!((0.9..1.1).contains(&ratio), "{case:?}, task_seconds={task_seconds}, ratio={ratio}");
     }
 }
+
+#[test]
+fn raced_query_with_short_tasks_reports_90_percent_of_its_cost() {
+    let measure_ratio = |task_seconds| {
+        let workload = build_workload(Shape::Aggregate, 8, task_seconds);
+        let runs = run_with_seeds("standard", 40, async |world| {
+            measure_query(&world, &workload, Policy::default(), false).await
+        });
+        let reported_dollars: f64 = runs.iter().map(|run| run.statistics.cost_dollars).sum();
+        reported_dollars / runs.iter().map(|run| run.counters.usage.compute_cost_dollars()).sum::<f64>()
+    };
+    assert!(measure_ratio(0.1) >= 0.9, "control");
+    let ratio = measure_ratio(0.01);
+    assert!((0.9..1.1).contains(&ratio), "ratio={ratio}");
+}

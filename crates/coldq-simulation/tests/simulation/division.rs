@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use coldq_aws::CloudErrorKind;
 use coldq_protocol::FailureKind;
 use coldq_protocol::cost::CostModel;
 use coldq_runtime::{Policy, QueryRequest};
-use coldq_simulation::{Cluster, Division, QueryModel, Scenario, ScenarioRun, Shape, StageModel, Workload};
+use coldq_simulation::{
+    Cluster, Division, QueryModel, Scenario, ScenarioRun, Shape, StageModel, Workload, measure_query,
+};
+use tokio::time::sleep;
 
+use crate::launches::fail_invocations;
 use crate::{create_builder, run_with_seeds};
 
 fn run_query(machine_count: usize, query: QueryModel) -> ScenarioRun {
@@ -112,5 +117,24 @@ fn cost_limit_counts_nested_helpers_and_those_whose_response_is_lost() {
             ratios.iter().all(|ratio| (0.8..1.2).contains(ratio)),
             "limit_dollars={limit_dollars}, are_responses_lost={are_responses_lost}: {ratios:?}"
         );
+    }
+}
+
+#[test]
+fn helpers_are_called_again_after_launcher_errors() {
+    let workload = build_underestimated_scan(2, 60.0);
+    for kind in [CloudErrorKind::Transient, CloudErrorKind::Throttled, CloudErrorKind::Unreachable] {
+        for are_scans_unstoppable in [false, true] {
+            run_with_seeds("fault-free", 4, async |world| {
+                world.change_faults(|faults| faults.are_scans_unstoppable = are_scans_unstoppable);
+                let inject_outage = async {
+                    sleep(Duration::from_millis(200)).await;
+                    fail_invocations(&world, kind, Duration::from_secs(8)).await;
+                };
+                let run = futures::join!(measure_query(&world, &workload, Policy::default(), false), inject_outage).0?;
+                ensure!(run.latency < Duration::from_secs(25), "kind={kind:?}, latency={:?}", run.latency);
+                Ok(())
+            });
+        }
     }
 }

@@ -7,12 +7,11 @@ use std::time::Duration;
 use anyhow::Result;
 use coldq_aws::CloudErrorKind;
 use coldq_profile::Profile;
-use coldq_runtime::{Policy, QueryRequest};
-use coldq_simulation::{Shape, World, measure_query, run_simulation};
+use coldq_runtime::QueryRequest;
+use coldq_simulation::{Shape, World, run_simulation};
 use tokio::time::sleep;
 
 use crate::launches::run_with_cost_limit;
-use crate::overload::{measure_consumers, measure_max_tail_ms};
 use crate::watchdog_calls::{count_watchdogs, submit_detached_query};
 use crate::{build_workload, run_with_seeds};
 
@@ -69,18 +68,19 @@ fn query_survives_the_simultaneous_loss_of_its_client_and_all_workers() {
     assert!(check_succeeds(Duration::from_secs(7)), "control");
     assert!(check_succeeds(Duration::ZERO), "the query timed out without a worker");
 }
-/// Runs a detached query of 40 tasks, and returns its metered cost over the cost limit, or 1 if it has succeeded.
+
+/// Runs a detached query of 40 tasks, and returns its metered cost over the cost limit, or `None` if it has succeeded.
 fn measure_stop_ratio(
     profile: Profile,
     task_seconds: f64,
     limit_dollars: f64,
     inject_fault: impl AsyncFn(&World),
-) -> f64 {
+) -> Option<f64> {
     let workload = build_workload(Shape::Aggregate, 40, task_seconds);
     simulate(profile, async |world| {
         let query = run_with_cost_limit(&world, &workload, limit_dollars, true);
         let (is_ok, ratio) = futures::join!(inject_fault(&world), query).1?;
-        Ok(if is_ok { 1.0 } else { ratio })
+        Ok((!is_ok).then_some(ratio))
     })
 }
 
@@ -95,8 +95,8 @@ fn cost_limit_does_not_count_workers_that_crashed_unseen() {
             world.kill_workers(3..3 + crash_count);
         })
     };
-    assert!(measure_ratio(0) >= 0.95, "control");
-    assert!(measure_ratio(37) >= 0.95, "the query was stopped early");
+    assert!(measure_ratio(0).unwrap() >= 0.95, "control");
+    assert!(measure_ratio(37).unwrap() >= 0.95, "the query was stopped early");
 }
 
 /// Known issue: a helper writes no heartbeat at first, so its worker cannot tell a pending call from a running helper.
@@ -115,8 +115,9 @@ fn cost_limit_does_not_count_pending_helpers() {
             world.change_faults(|faults| faults.invoke_hold = Some((0, end_time)));
         })
     };
-    assert!(measure_ratio(0) >= 0.95, "control");
-    assert!(measure_ratio(200) >= 0.95, "the query was stopped early");
+    // Without the trigger, the query costs about 87% of its limit.
+    assert_eq!(measure_ratio(0), None, "control");
+    assert!(measure_ratio(200).is_none_or(|ratio| ratio >= 0.95), "the query was stopped early");
 }
 
 /// Known issue: the response is the only evidence of such a worker, and a client that has detached does not receive it.
@@ -129,8 +130,8 @@ fn cost_limit_of_a_throttled_detached_query_counts_workers_without_a_heartbeat()
             world.change_faults(|faults| faults.first_read_only_worker_index = Some(3));
         })
     };
-    assert!(measure_ratio(1000) < 1.4, "control");
-    assert!(measure_ratio(35) < 1.4, "the query was stopped late");
+    assert!(measure_ratio(1000).unwrap() < 1.4, "control");
+    assert!(measure_ratio(35).unwrap() < 1.4, "the query was stopped late");
 }
 
 /// Known issue: no worker learns that the launcher refuses the calls of another query.
@@ -197,20 +198,22 @@ fn lost_responses_start_one_watchdog_under_a_concurrency_limit() {
     assert_eq!(measure_watchdog_count(2), 1, "the query had several watchdogs");
 }
 
-/// Known issue: while a census is slow, the cost is extrapolated. About one seed in eight stays above 80%.
+/// Known issue: on machines whose requests time out, a census overestimates the cost.
 #[test]
 #[should_panic(expected = "the query was stopped early")]
 fn cost_limit_on_overloaded_machines_stops_a_query_above_80_percent() {
     let workload = build_workload(Shape::Aggregate, 60, 600.0);
-    let measure_ratio = |delay_ms, seed| {
-        run_simulation(Profile::load("standard").unwrap(), seed, async |world| {
+    let measure_ratios = |delay_ms| {
+        run_with_seeds("standard", 6, async |world| {
             world.limit_machines(3, 1.0);
             world.change_faults(|faults| faults.congestion_delay = Duration::from_millis(delay_ms));
-            run_with_cost_limit(&world, &workload, 0.18, false).await.unwrap().1
+            Ok(run_with_cost_limit(&world, &workload, 0.18, false).await?.1)
         })
     };
-    assert!(measure_ratio(200, 0) >= 0.8, "control");
-    assert!((0..4).all(|seed| measure_ratio(800, seed) >= 0.8), "the query was stopped early");
+    let (control_ratios, ratios) = (measure_ratios(200), measure_ratios(800));
+    assert!(control_ratios.iter().all(|&ratio| ratio >= 0.8), "control: {control_ratios:?}");
+    assert!(ratios.iter().all(|&ratio| ratio >= 0.65), "the known issue has become worse: {ratios:?}");
+    assert!(ratios.iter().all(|&ratio| ratio >= 0.8), "the query was stopped early: {ratios:?}");
 }
 
 /// Known issue: no API removes an `Event` from the launcher's queue, and a throttled query needs one there to survive the
@@ -228,67 +231,7 @@ fn no_watchdog_starts_long_after_a_query_that_held_every_slot() {
             Ok(world.list_workers().iter().map(|worker| worker.started_at - end_time).max())
         })
     };
-    // The delay depends on where the query's end falls between two of the launcher's retries.
-    for task_seconds in [10.0, 8.0, 18.0] {
-        assert_eq!(measure_start_delay(100, task_seconds), Some(Duration::ZERO), "control");
-        assert!(measure_start_delay(1, task_seconds) < Some(Duration::from_secs(5)), "a watchdog started late");
-    }
-}
-
-/// Known issue: a claim does not show whether its holder has made the call.
-#[test]
-#[should_panic(expected = "the query had no watchdog")]
-fn client_that_is_killed_after_its_claim_is_followed_by_a_watchdog() {
-    let measure_watchdog_count = |is_killed: bool| {
-        simulate(create_profile(|_| {}), async |world| {
-            let wait_for_claim = async {
-                while !world.list_scratch_objects().iter().any(|location| location.key.contains(".watchdog.")) {
-                    sleep(Duration::from_millis(1)).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = wait_for_claim, if is_killed => {}
-                result = submit_detached_query(&world) => result?,
-            }
-            Ok(count_watchdogs(&world).await)
-        })
-    };
-    assert_eq!(measure_watchdog_count(false), 1, "control");
-    assert_eq!(measure_watchdog_count(true), 1, "the query had no watchdog");
-}
-
-#[test]
-fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
-    let measure_max_tail_ms = |are_replacements_fast| {
-        let consumers = (0..12).flat_map(|seed| measure_consumers(0.15, are_replacements_fast, seed));
-        consumers.map(|consumer| consumer.tail_ms).max().unwrap()
-    };
-    assert!(measure_max_tail_ms(true) < 5000, "control");
-    assert!(measure_max_tail_ms(false) < 5000, "a slow consumer was not backed up in time");
-}
-
-/// Known issue: a piece gets at most three helpers, each only after the predicted duration of the previous one.
-#[test]
-#[should_panic(expected = "a slow consumer was not backed up in time")]
-fn exchange_task_with_three_slow_helpers_ends_within_5_seconds_of_its_peers() {
-    assert!(measure_max_tail_ms(0, false) < 5000, "control");
-    assert!(measure_max_tail_ms(3, false) < 5000, "a slow consumer was not backed up in time");
-}
-
-/// Known issue: the projection omits part of the workers' time in a raced query whose tasks take a few milliseconds.
-#[test]
-#[should_panic(expected = "the reported cost is too low")]
-fn raced_query_with_short_tasks_reports_90_percent_of_its_cost() {
-    let measure_ratio = |task_seconds| {
-        let workload = build_workload(Shape::Aggregate, 8, task_seconds);
-        let runs = run_with_seeds("standard", 40, async |world| {
-            measure_query(&world, &workload, Policy::default(), false).await
-        });
-        let reported_dollars: f64 = runs.iter().map(|run| run.statistics.cost_dollars).sum();
-        reported_dollars / runs.iter().map(|run| run.counters.usage.compute_cost_dollars()).sum::<f64>()
-    };
-    assert!(measure_ratio(0.1) >= 0.9, "control");
-    let ratio = measure_ratio(0.01);
-    assert!(ratio >= 0.9, "the reported cost is too low: ratio={ratio}");
+    // The launcher's pause between two retries doubles, and is 16 s when this query ends.
+    assert_eq!(measure_start_delay(100, 8.0), Some(Duration::ZERO), "control");
+    assert!(measure_start_delay(1, 8.0) < Some(Duration::from_secs(5)), "a watchdog started late");
 }

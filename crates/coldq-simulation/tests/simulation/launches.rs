@@ -9,6 +9,8 @@ use coldq_profile::Profile;
 use coldq_protocol::FailureKind;
 use coldq_runtime::{Policy, QueryRequest};
 use coldq_simulation::{Shape, Workload, World, check_result, check_store_after_gc, measure_query, run_simulation};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
 use crate::{build_workload, create_builder, run_with_seeds};
@@ -287,5 +289,23 @@ fn call_that_times_out_during_a_suspension_of_the_client_is_repeated() {
         world.change_faults(|faults| faults.invoke_hold = Some((0, world.started_at + suspension)));
         let fail_calls = fail_invocations(&world, CloudErrorKind::Unreachable, suspension + Duration::from_millis(10));
         futures::join!(fail_calls, measure_query(&world, &workload, Policy::default(), false)).1.map(drop)
+    });
+}
+
+#[test]
+fn plan_that_exceeds_the_payload_limits_is_read_from_the_scratch() {
+    let mut workload = build_workload(Shape::ElasticShuffle, 4, 8.0);
+    // Hexadecimal text compresses to half, which is above both limits.
+    let mut rng = SmallRng::seed_from_u64(0);
+    workload.graph.stages[0].label = (0..900_000).map(|_| format!("{:016x}", rng.random::<u64>())).collect();
+    run_with_seeds("fault-free", 1, async |world| {
+        run_without_client(world.clone(), &workload, true, Some(Duration::from_secs(5))).await?;
+        let (counters, has_watchdog) =
+            (world.get_counters(), world.list_workers().iter().any(|worker| worker.is_watchdog));
+        ensure!(
+            has_watchdog && counters.crash_count > 0 && counters.max_payload_bytes < 100_000,
+            "counters={counters:?}"
+        );
+        Ok(())
     });
 }

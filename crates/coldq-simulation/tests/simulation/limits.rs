@@ -1,4 +1,4 @@
-//! Clock skew, throttling, damaged records, the cost limit and the platform's time limit.
+//! Throttling, damaged records, the cost limit and the platform's time limit.
 
 use std::time::Duration;
 
@@ -13,37 +13,6 @@ use tokio::time::sleep;
 use crate::{build_workload, create_builder, run_with_seeds};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-
-#[test]
-fn client_with_a_fast_clock_does_not_end_a_running_query() {
-    let workload = build_workload(Shape::Aggregate, 4, 2.0);
-    run_with_seeds("standard", 10, async |world| {
-        let handle = world.start_client().submit_query(world.create_request(TIMEOUT), &workload.graph).await?;
-        let report = world.start_skewed_client(70_000).collect_garbage().await?;
-        ensure!(report.timed_out_query_count == 0 && report.deleted_object_count == 0, "report={report:?}");
-        let other_handle = world.start_skewed_client(70_000).open_query(handle.get_record().query_id).await?;
-        Ok(other_handle.wait_for_outcome().await?.result.map(drop)?)
-    });
-}
-
-#[test]
-fn timeout_keeps_its_length_on_a_client_with_a_wrong_clock() {
-    let timeout = Duration::from_secs(10);
-    for (skew_ms, task_seconds) in [(-120_000, 7.0), (120_000, 7.0), (-120_000, 100.0), (120_000, 100.0)] {
-        let workload = build_workload(Shape::Scan, 1, task_seconds);
-        run_with_seeds("fault-free", 5, async |world| {
-            let (client, mut request) = (world.start_skewed_client(skew_ms), world.create_request(timeout));
-            let skew = Duration::from_millis(skew_ms.unsigned_abs());
-            request.started_at = if skew_ms < 0 { request.started_at - skew } else { request.started_at + skew };
-            // A real client reads the catalog first.
-            client.list_history(1).await?;
-            let outcome = client.submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
-            ensure!(outcome.result.is_ok() == (task_seconds < 10.0), "result={:?}", outcome.result);
-            ensure!(world.started_at.elapsed() < timeout);
-            Ok(())
-        });
-    }
-}
 
 #[test]
 fn throttled_worker_does_not_report_an_outage() {
@@ -258,4 +227,23 @@ fn damaged_outcome_stops_neither_history_nor_gc() {
         ensure!(report.read_errors.len() == 1 && report.deleted_object_count == 0, "report={report:?}");
         Ok(())
     });
+}
+
+#[test]
+fn throttled_reads_of_table_files_are_repeated_until_the_deadline() {
+    let workload = build_workload(Shape::Aggregate, 2, 1.0);
+    // The first outlasts the time limit, and the second nine attempts within it.
+    for time_limit_seconds in [900.0, 3000.0] {
+        let mut profile = Profile::load("fault-free").unwrap();
+        profile.launcher.worker.timeout_seconds = time_limit_seconds;
+        run_simulation(profile, 0, async |world| {
+            let duration = Duration::from_secs(1500);
+            world.change_faults(|faults| faults.table_throttling_end_time = Some(world.started_at + duration));
+            let request = world.create_request(duration * 2);
+            let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            ensure!(outcome.result.is_ok() && world.started_at.elapsed() > duration, "result={:?}", outcome.result);
+            Ok(())
+        })
+        .unwrap();
+    }
 }

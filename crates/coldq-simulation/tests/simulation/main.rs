@@ -1,6 +1,8 @@
 //! Tests of the runtime on the simulated cloud. Times in them are simulated, and so the same on every machine.
 
 mod admission;
+mod client_links;
+mod clocks;
 mod commit_lists;
 mod costs;
 mod decisions;

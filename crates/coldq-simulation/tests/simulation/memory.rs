@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use coldq_aws::CloudErrorKind;
+use coldq_protocol::Piece;
 use coldq_runtime::Policy;
 use coldq_simulation::{Shape, measure_query};
 
@@ -62,4 +64,31 @@ fn worker_that_runs_every_producer_keeps_at_most_16_mib_of_their_outputs() {
         ensure!(usage.bytes_read >= (48 - 16) << 20, "usage={usage:?}");
         Ok(())
     });
+}
+
+#[test]
+fn division_does_not_exhaust_the_memory_in_which_the_whole_task_fits() {
+    let mut builder = create_builder(20.0);
+    builder.underestimate_factor = 100.0;
+    let workload = builder.build_shape(Shape::Scan, 2, 1);
+    // Either every helper call fails, or the pieces of a race need more memory than the task.
+    for is_raced in [false, true] {
+        run_with_seeds("fault-free", 4, async |world| {
+            let inject_faults = async {
+                world.change_faults(|faults| {
+                    faults.are_scans_unstoppable = is_raced;
+                    faults.get_memory_percent = Some(match is_raced {
+                        true => |_, request| if request.piece == Piece::WHOLE_TASK { 60 } else { 101 },
+                        false => |_, _| 60,
+                    });
+                });
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                world.change_faults(|faults| faults.invoke_error = (!is_raced).then_some(CloudErrorKind::Transient));
+            };
+            let counters =
+                futures::join!(inject_faults, measure_query(&world, &workload, Policy::default(), false)).1?.counters;
+            ensure!(counters.piece_count > 0 && (counters.halt_count > 0) == is_raced, "counters={counters:?}");
+            Ok(())
+        });
+    }
 }

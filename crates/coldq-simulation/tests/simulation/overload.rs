@@ -275,8 +275,19 @@ fn slow_backup_of_an_exchange_task_is_backed_up() {
 }
 
 #[test]
-fn exchange_task_with_up_to_two_slow_backups_ends_within_5_seconds_of_its_peers() {
-    for (slow_backup_count, replaces_stragglers) in [(0, true), (1, true), (2, true), (1, false)] {
+fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
+    let measure_max_tail_ms = |are_replacements_fast| {
+        let consumers = (0..12).flat_map(|seed| measure_consumers(0.15, are_replacements_fast, seed));
+        consumers.map(|consumer| consumer.tail_ms).max().unwrap()
+    };
+    assert!(measure_max_tail_ms(true) < 5000, "control");
+    assert!(measure_max_tail_ms(false) < 5000, "a slow consumer was not backed up in time");
+}
+
+#[test]
+fn exchange_task_with_up_to_three_slow_backups_ends_within_5_seconds_of_its_peers() {
+    for (slow_backup_count, replaces_stragglers) in [(0, true), (1, true), (2, true), (3, true), (1, false), (3, false)]
+    {
         let tail_ms = measure_max_tail_ms(slow_backup_count, replaces_stragglers);
         assert!(
             tail_ms < 5000,

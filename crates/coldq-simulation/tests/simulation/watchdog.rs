@@ -66,8 +66,8 @@ fn check_resumption(workload: &Workload, case: Case, seed: u64) {
 #[test]
 fn query_of_a_killed_client_survives_the_loss_of_all_workers() {
     check_resumption(&build_workload(Shape::Aggregate, 2, 4.0), Case { is_detached: false, ..DETACHED }, 0);
-    // A lease lasts for at most 11 s, and is read as often.
-    for (worker_count, client_seconds, worker_seconds) in [(1, 1, 7), (1, 5, 7), (8, 5, 7), (8, 60, 23)] {
+    // A lease lasts for at most 11 s, and is read every 3 s.
+    for (worker_count, client_seconds, worker_seconds) in [(1, 1, 7), (1, 5, 7), (8, 5, 7), (8, 60, 15), (8, 65, 15)] {
         let case = Case { is_detached: false, client_seconds, worker_seconds, timeout_seconds: 600, ..DETACHED };
         (0..4).for_each(|seed| check_resumption(&build_long_workload(worker_count), case, seed));
     }

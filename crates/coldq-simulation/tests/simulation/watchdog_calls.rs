@@ -9,6 +9,7 @@ use coldq_runtime::QueryRequest;
 use coldq_simulation::{Shape, World};
 use tokio::time::sleep;
 
+use crate::overload::{create_profile, simulate};
 use crate::{build_workload, run_with_seeds};
 
 /// Submits a query of two workers and 60 s, and then lets its client exit.
@@ -101,4 +102,25 @@ fn detaching_client_starts_the_watchdog_after_an_outage_of_up_to_3_seconds() {
             });
         }
     }
+}
+
+#[test]
+fn client_that_is_killed_after_its_claim_is_followed_by_a_watchdog() {
+    let measure_watchdog_count = |is_killed: bool| {
+        simulate(create_profile(|_| {}), async |world| {
+            let wait_for_claim = async {
+                while !world.list_scratch_objects().iter().any(|location| location.key.contains(".watchdog.")) {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_claim, if is_killed => {}
+                result = submit_detached_query(&world) => result?,
+            }
+            Ok(count_watchdogs(&world).await)
+        })
+    };
+    assert_eq!(measure_watchdog_count(false), 1, "control");
+    assert_eq!(measure_watchdog_count(true), 1);
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coldq_profile::Profile;
-use coldq_runtime::Policy;
+use coldq_protocol::FailureKind;
+use coldq_runtime::{Policy, QueryRequest};
 use coldq_simulation::{
     Measurement, Shape, Workload, World, measure_query, run_schedule_in_waves, run_seeds, run_simulation,
 };
@@ -200,5 +201,109 @@ fn query_that_is_wider_than_the_account_leaves_slots_for_lookups() {
             Ok(())
         });
         futures::try_join!(run_query(&world, &workload), futures::future::try_join_all(lookups)).map(drop)
+    });
+}
+
+#[test]
+fn task_whose_commit_stalls_is_repeated() {
+    let workload = build_limited_workload(Shape::Aggregate, 2.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| faults.stalled_task_call_count = 2);
+        let Measurement { latency, leaked_object_count, .. } = run_query(&world, &workload).await?;
+        ensure!(latency < Duration::from_secs(25) && leaked_object_count == 0, "latency={latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn heartbeats_of_ended_task_calls_are_deleted() {
+    let workload = build_limited_workload(Shape::Aggregate, 12.0);
+    run_with_seeds("fault-free", 1, async |world| {
+        let count_heartbeats = async {
+            let mut max_count = 0;
+            for _ in 0..70 {
+                sleep(Duration::from_secs(1)).await;
+                let locations = world.list_scratch_objects();
+                max_count = max_count
+                    .max(locations.iter().filter(|location| location.key.contains(".heartbeat.task.")).count());
+            }
+            max_count
+        };
+        let (run, max_count) = futures::join!(run_query(&world, &workload), count_heartbeats);
+        ensure!((1..=CONCURRENCY_LIMIT as usize).contains(&max_count), "max_count={max_count}");
+        run.map(drop)
+    });
+}
+
+#[test]
+fn cost_limit_and_reported_cost_include_the_task_calls_of_crashed_parents() {
+    // The first wave spends the limit in about 40 s.
+    let limit_dollars = 0.09;
+    for (task_seconds, crash_count) in [(6.0, 0), (6.0, 2), (200.0, 0), (200.0, 1), (200.0, 2)] {
+        let mut workload = build_workload(Shape::Aggregate, 1000, task_seconds);
+        workload.graph.max_running_task_count = Some(CONCURRENCY_LIMIT);
+        run_with_seeds("fault-free", 2, async |world| {
+            world.change_faults(|faults| faults.are_task_calls_spared = true);
+            let request = QueryRequest {
+                cost_limit_dollars: Some(limit_dollars),
+                ..world.create_request(Duration::from_secs(300))
+            };
+            let handle = world.start_client().submit_query(request, &workload.graph).await?;
+            let kill_parents = async {
+                for _ in 0..crash_count {
+                    sleep(Duration::from_secs(4)).await;
+                    world.kill_workers(0..u64::MAX);
+                }
+            };
+            let outcome = futures::join!(handle.wait_for_outcome(), kill_parents).0?;
+            world.wait_until_idle().await;
+            ensure!(outcome.result.is_err_and(|failure| failure.kind == FailureKind::CostLimit));
+            let counters = world.get_counters();
+            let (dollars, running_count) = (counters.usage.compute_cost_dollars(), counters.max_running_worker_count);
+            let excess_seconds =
+                (1.0 - limit_dollars / dollars) * counters.usage.worker_seconds / f64::from(running_count);
+            let (ratio, reported_ratio) = (dollars / limit_dollars, outcome.statistics.cost_dollars / dollars);
+            ensure!(
+                ratio >= 0.95 && excess_seconds <= 2.0 && (0.85..1.15).contains(&reported_ratio),
+                "task_seconds={task_seconds}, crash_count={crash_count}: ratio={ratio}, excess_seconds={excess_seconds}, reported_ratio={reported_ratio}"
+            );
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn cancellation_by_a_distant_client_reports_the_cost_of_task_calls() {
+    let workload = build_limited_workload(Shape::Aggregate, 200.0);
+    for delay_ms in [0, 300, 700] {
+        run_with_seeds("fault-free", 2, async |world| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(300)) };
+            let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
+            sleep(Duration::from_secs(10)).await;
+            world.change_faults(|faults| faults.client_request_delay = Duration::from_millis(delay_ms));
+            let outcome = world.start_client().cancel_query(query_id).await?;
+            world.wait_until_idle().await;
+            let ratio = outcome.statistics.cost_dollars / world.get_counters().usage.compute_cost_dollars();
+            ensure!((0.85..1.15).contains(&ratio), "delay_ms={delay_ms}, ratio={ratio}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn parents_that_the_launcher_runs_again_make_calls() {
+    let workload = build_limited_workload(Shape::Aggregate, 10.0);
+    // The parents that replace the expired ones after about 35 s are `Event`s.
+    let limit_time = |profile: &mut Profile| profile.launcher.worker.timeout_seconds = 40.0;
+    run_with_profile(limit_time, async |world| {
+        let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(600)) };
+        let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
+        sleep(Duration::from_secs(42)).await;
+        world.kill_workers(0..u64::MAX);
+        // Lambda repeats an `Event` after a minute, and a first generation would make its first calls within a second.
+        sleep(Duration::from_secs(64)).await;
+        let running_count = world.get_counters().running_worker_count;
+        ensure!(running_count >= CONCURRENCY_LIMIT * 3 / 4, "running_count={running_count}");
+        Ok(world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result.map(drop)?)
     });
 }

@@ -134,10 +134,11 @@ impl Worker {
             has_planned_tasks: true,
             is_queue_shared: self.generation > 0 || self.is_payload_stale,
         };
-        let location = self.query.plan.locate_queue_claim(phase, self.index, self.generation);
+        let location =
+            self.query.plan.locate_queue_claim(phase, self.index, self.generation, self.lost_start_ms.get().copied());
         let is_claimed = dispatcher.window.get_size() == 0 || self.query.scratch.acquire_key(&location).await;
         dispatcher.events.push(planned_tasks.map(|()| Event::PlannedTasksEnded).boxed());
-        dispatcher.events.push(self.wait_for_successor().map(|()| Event::Superseded).boxed());
+        dispatcher.events.push(self.wait_for_successor(SUCCESSOR_CHECK_INTERVAL).map(|()| Event::Superseded).boxed());
         let mut event =
             (!is_claimed).then_some(Event::Superseded).or_else(|| dispatcher.events.next().now_or_never()?);
         loop {
@@ -155,10 +156,10 @@ impl Worker {
     }
 
     /// Returns once the next generation of this worker has started.
-    async fn wait_for_successor(&self) {
-        sleep(SUCCESSOR_CHECK_INTERVAL).await;
+    async fn wait_for_successor(&self, interval: Duration) {
+        sleep(interval).await;
         while !matches!(self.query.read_heartbeat(self.index, self.generation + 1).await, Ok(Some(_))) {
-            sleep(SUCCESSOR_CHECK_INTERVAL).await;
+            sleep(interval).await;
         }
     }
 

@@ -1,26 +1,37 @@
 //! Both ends of an invocation that runs one task for its parent.
 //!
-//! It has no heartbeat, so that no listing grows with the number of tasks. Its response reports a crash and its usage.
-//! Only a pause is silent: the invocation renews a lease, whose interval is long while later tasks hide a delay.
+//! Its response reports a crash and its usage. Until then its parent records its duration, and its own heartbeat shows a
+//! pause, a stall and its requests. A short call writes none, and the interval is long while later tasks hide a delay.
+//! The parent deletes the heartbeat once it has the response, so no listing grows with the number of tasks.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
-use coldq_aws::CloudError;
+use coldq_aws::{CloudError, ObjectLocation};
 use coldq_protocol::{Usage, decode_record};
+use futures::future::join;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::MIN_LEASE_INTERVAL;
 use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin};
+use crate::heartbeat::{HeartbeatBody, Lease, MAX_RENEWAL_INTERVAL, WorkerProgress, WorkerState, encode_heartbeat};
 use crate::plan::{Reply, Role, TaskCall, TaskId};
+use crate::scratch::delete_locations;
+use crate::usage_ledger::create_usage;
+use crate::worker::activity::ActivityMonitor;
 use crate::worker::attempt::TaskMode;
 use crate::worker::context::{Worker, WorkerEnd};
 use crate::worker::forecast::Estimate;
+use crate::worker::registration::{COST_CHECK_INTERVAL, RecordedUsage};
 
-/// A refusal returns before this, and the median invocation starts after it.
+const REFUSAL_DELAY: Duration = Duration::from_millis(50);
+/// The median invocation starts after this.
 const START_DELAY: Duration = Duration::from_millis(290);
+/// Between the heartbeats of a call whose parent was replaced. They are then the only record of its duration.
+const ORPHAN_INTERVAL: Duration = Duration::from_millis(1200);
 /// For the renewal's PUT.
 const LEASE_MARGIN: Duration = Duration::from_millis(700);
 /// An invocation is contended if it has waited this many times as long for a core as it has used one. With 6, a scan on
@@ -46,8 +57,9 @@ fn estimate_call_usage(called_at: Instant) -> Usage {
 }
 
 impl TaskCalls {
+    /// Includes those that are starting, since a census extrapolates the count for several times their start.
     pub fn count_open_calls(&self) -> u32 {
-        self.open_calls.lock().values().filter(|called_at| called_at.elapsed() > START_DELAY).count() as u32
+        self.open_calls.lock().values().filter(|called_at| called_at.elapsed() > REFUSAL_DELAY).count() as u32
     }
 
     pub fn estimate_usage(&self) -> Usage {
@@ -100,12 +112,20 @@ impl Worker {
         let output = result.inspect_err(|_| guard.reported_usage = Some(Usage::default()))?;
         let reply = decode_record::<Reply>(&output.payload).ok().filter(|_| !output.is_function_error);
         guard.reported_usage = reply.as_ref().map(|reply| reply.usage);
+        if reply.as_ref().is_some_and(|reply| reply.has_heartbeat) {
+            let (platform, location) = (self.query.platform.clone(), self.locate_task_heartbeat(call));
+            self.scope.spawn_detached(async move { _ = delete_locations(&platform, vec![location]).await });
+        }
         Ok(reply.unwrap_or_default())
     }
 
-    /// Returns once the lease of a call that has just been made has expired.
+    fn locate_task_heartbeat(&self, call: TaskCall) -> ObjectLocation {
+        self.query.plan.locate_task_heartbeat(call.call_id as u32, self.index, self.generation)
+    }
+
+    /// Returns once the lease of a call that has just been made has expired, or its heartbeat reports a stall.
     pub(super) async fn wait_for_silence(&self, call: TaskCall) {
-        let (platform, location) = (&self.query.platform, self.query.plan.locate_task_lease(call.call_id));
+        let (platform, location) = (&self.query.platform, self.locate_task_heartbeat(call));
         let mut renewed_unix_ms = platform.get_unix_ms() + (START_TIMEOUT + self.start_delay).as_millis() as u64;
         let get_time_until_expiry = |renewed_unix_ms: u64| {
             let duration = call.lease_interval + LEASE_MARGIN + compute_congestion_margin(platform);
@@ -113,8 +133,11 @@ impl Worker {
         };
         loop {
             sleep(get_time_until_expiry(renewed_unix_ms)).await;
-            let lease = platform.find_object(&location, None).await.ok().flatten();
-            let written_unix_ms = lease.and_then(|lease| lease.body[..].try_into().ok()).map_or(0, u64::from_le_bytes);
+            let written_unix_ms = match self.query.read_heartbeat_at(&location).await {
+                Ok(Some((WorkerState::Running(progress), _))) if progress.is_stalled => return,
+                Ok(Some((_, body))) => body.written_unix_ms,
+                _ => 0,
+            };
             renewed_unix_ms = renewed_unix_ms.max(written_unix_ms.min(platform.get_unix_ms()));
             if get_time_until_expiry(renewed_unix_ms).is_zero() {
                 return;
@@ -127,22 +150,44 @@ impl Worker {
         self.query.plan.get_phase(call.task.stage_index).waves.record_refusal(u32::MAX);
         let initial_queue_time = (self.query.platform.run_queue_meter)();
         *self.task_calls.queue_end_time.lock() = Some(Instant::now() + call.queue_duration);
+        let is_orphaned = AtomicBool::new(false);
+        let watch_parent = async {
+            self.wait_for_successor(MIN_LEASE_INTERVAL).await;
+            is_orphaned.store(true, Ordering::Relaxed);
+        };
         tokio::select! {
             biased;
             () = self.run_task(call.task, TaskMode::Own) => {}
-            never = self.renew_task_lease(call) => match never {},
+            (never, ()) = join(self.write_task_heartbeats(call, &is_orphaned), watch_parent) => match never {},
         }
         let queue_time = (self.query.platform.run_queue_meter)().saturating_sub(initial_queue_time);
         let is_contended = queue_time.as_secs_f64() > self.measure_usage().cpu_seconds * MAX_RUN_QUEUE_RATIO;
         WorkerEnd::TaskCommitted { is_contended: is_contended && queue_time > self.start_delay }
     }
 
-    async fn renew_task_lease(&self, call: TaskCall) -> Infallible {
-        let location = self.query.plan.locate_task_lease(call.call_id);
-        sleep(call.lease_interval).await;
+    async fn write_task_heartbeats(&self, call: TaskCall, is_orphaned: &AtomicBool) -> Infallible {
+        let (location, mut interval) =
+            (self.locate_task_heartbeat(call), call.lease_interval.min(MAX_RENEWAL_INTERVAL));
+        let (mut monitor, mut due_at) = (ActivityMonitor::new(self), Instant::now() + interval);
+        let (mut was_stalled, mut latency, mut recorded) = (false, Duration::ZERO, RecordedUsage::default());
+        sleep(MIN_LEASE_INTERVAL).await;
         loop {
-            let body = Bytes::copy_from_slice(&self.query.platform.get_unix_ms().to_le_bytes());
-            futures::join!(self.query.scratch.write_object(&location, vec![body]), sleep(call.lease_interval)).0.ok();
+            if interval > ORPHAN_INTERVAL && is_orphaned.load(Ordering::Relaxed) {
+                (interval, due_at) = (ORPHAN_INTERVAL, Instant::now());
+            }
+            let (measured_at, (progress, _)) = (Instant::now(), monitor.measure_progress(self, latency));
+            let is_stalled = progress.is_stalled;
+            if measured_at >= due_at || is_stalled != was_stalled || self.is_record_outdated(&recorded) {
+                (was_stalled, due_at, recorded) = (is_stalled, measured_at + interval, self.sample_recorded_usage());
+                let progress = WorkerProgress { lease: Lease::round_down(interval * 2), ..progress };
+                let (body, own_duration) = (self.create_heartbeat_body(), self.started_at.elapsed());
+                let own_usage = Usage { invocation_count: 1, ..create_usage(own_duration.as_secs_f64(), 0, 0) };
+                let body = HeartbeatBody { usage: body.usage.add_scaled(&own_usage, -1.0), ..body };
+                self.has_heartbeat.store(true, Ordering::Relaxed);
+                self.query.scratch.write_object(&location, vec![encode_heartbeat(Some(progress), &body)]).await.ok();
+                latency = measured_at.elapsed();
+            }
+            sleep_until(due_at.min(Instant::now() + COST_CHECK_INTERVAL.max(latency))).await;
         }
     }
 }

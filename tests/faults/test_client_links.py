@@ -1,4 +1,4 @@
-"""Open bugs of a client whose link to the store is slow or faulty. Only the last check raises `AssertionError`."""
+"""A client's faulty link to the store neither hides a query nor ends it."""
 
 import json
 import time
@@ -21,7 +21,6 @@ def get_history_entry(cloud):
     return json.loads(cloud.run_command("history", "--limit", 1, "--format", "json").stdout)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the workers are invoked before the record is stored")
 def test_query_that_runs_is_in_the_history_although_its_client_loses_the_store(cloud, tmp_path):
     cloud, _ = upload_tables(cloud, write_tables(tmp_path, {"t": pa.table({"n": range(1000)})}))
     query_ids = []
@@ -40,10 +39,11 @@ def test_query_that_runs_is_in_the_history_although_its_client_loses_the_store(c
     run_proxied_command(cloud, drop_record, "query", "SELECT sum(n) FROM t", "--workers", 1)
     query_id, history = query_ids[0], cloud.run_command("history").stdout
 
-    assert query_id in history or not has_outcome()
+    assert query_id in history
+    assert cloud.run_command("result", query_id).stdout.split()[-1] == str(sum(range(1000)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a census, all planned workers are charged")
+@pytest.mark.slow
 def test_reader_without_listings_does_not_stop_a_query_below_its_cost_limit(tmp_path):
     """40 workers scan for a moment, and one computes on. 15 s of one cost $0.0004, and 15 s of all cost $0.017."""
     sql = "SELECT levenshtein(repeat(max(s || n), 200000), repeat(min(n || s), 200000)) FROM t"
@@ -69,7 +69,6 @@ def test_reader_without_listings_does_not_stop_a_query_below_its_cost_limit(tmp_
         assert entry["status"] == "running", f"{entry['error']}; metered: ${cloud.get_status()['cost_dollars']}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client takes its time from one `Date` header")
 def test_history_through_a_store_node_with_a_fast_clock_does_not_time_out_a_query(tmp_path):
     sql = "SELECT sum(levenshtein(repeat(range::VARCHAR, 200), repeat((7 * range)::VARCHAR, 200))) FROM range(10000000)"
 

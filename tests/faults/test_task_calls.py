@@ -1,4 +1,4 @@
-"""Open bugs of queries that run in waves. Only the last statement of a test raises `AssertionError`."""
+"""The cost and the recovery of the task calls in waves. These tests need idle cores; the simulation has them too."""
 
 import json
 import time
@@ -14,11 +14,13 @@ import pytest
 from harness.cloud import start_cloud
 from harness.dataset import upload_tables, write_tables
 from harness.launcher import list_nodes, write_profile
-from harness.process import CommandError, get_binary_path, wait_until
+from harness.process import get_binary_path, wait_until
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request, start_proxy
 from tests.support.polling import poll_condition
 from tests.support.prices import DOLLARS_PER_GLACIER_READ
+
+pytestmark = pytest.mark.slow
 
 RUNNING_TASK_COUNT = 12
 TASK_COUNT = 4 * RUNNING_TASK_COUNT
@@ -26,10 +28,6 @@ TASK_COUNT = 4 * RUNNING_TASK_COUNT
 ENDLESS_SQL = "SELECT sum(levenshtein(repeat(n::VARCHAR, 1000), repeat((7 * n)::VARCHAR, 1000))) FROM t"
 # docs/guarantees.md promises this for a query that fails.
 MIN_REPORTED_FRACTION = 0.75
-
-
-def mark_issue(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
 @contextmanager
@@ -62,9 +60,8 @@ def get_worker_pid(request):
     return int(request.headers["x-amz-security-token"])
 
 
-def is_heartbeat(request):
-    """Only a parent has a heartbeat."""
-    return request.method == "PUT" and ".heartbeat." in request.path
+def is_parent_heartbeat(request):
+    return request.method == "PUT" and ".heartbeat." in request.path and ".heartbeat.task." not in request.path
 
 
 def get_history_entry(cloud):
@@ -87,13 +84,12 @@ def run_endless_query(cloud, *arguments):
     wait_until(lambda: count_workers(cloud) == 0, "all workers have exited")
 
 
-@mark_issue("only its parent knows of a task call, which keeps running without it")
 def test_reported_cost_includes_the_running_tasks_of_crashed_parents(slow_cloud):
     (cloud, proxy), parent_pids = slow_cloud, set()
     launcher = psutil.Process(list_nodes(cloud.directory, "launcher")[0]["pid"])
 
     def record_parents(request):
-        if is_heartbeat(request):
+        if is_parent_heartbeat(request):
             parent_pids.add(get_worker_pid(request))
         return forward_request(request)
 
@@ -117,7 +113,6 @@ def test_reported_cost_includes_the_running_tasks_of_crashed_parents(slow_cloud)
     assert get_history_entry(cloud)["cost_dollars"] / metered_dollars >= MIN_REPORTED_FRACTION
 
 
-@mark_issue("a running task call is charged only its duration")
 def test_reported_cost_includes_the_reads_of_running_tasks(slow_cloud, tmp_path):
     (cloud, proxy), read_paths = slow_cloud, set()
 
@@ -138,7 +133,6 @@ def test_reported_cost_includes_the_reads_of_running_tasks(slow_cloud, tmp_path)
     assert reported_dollars / (len(read_paths) * DOLLARS_PER_GLACIER_READ) >= MIN_REPORTED_FRACTION
 
 
-@mark_issue("the census does not fit the timeout of the diagnosis, so only the parents are charged")
 def test_cancellation_by_a_distant_client_reports_the_cost_of_running_tasks(slow_cloud):
     def add_latency(request, _):
         time.sleep(0.3)
@@ -151,19 +145,15 @@ def test_cancellation_by_a_distant_client_reports_the_cost_of_running_tasks(slow
         run_proxied_command(cloud, add_latency, "cancel", query_id).check_returncode()
     metered_dollars = cloud.get_status()["cost_dollars"] - initial_dollars
 
-    # A client without the latency reports about three quarters, and the parents are a quarter of the workers.
-    assert get_history_entry(cloud)["cost_dollars"] / metered_dollars >= 0.5
+    assert get_history_entry(cloud)["cost_dollars"] / metered_dollars >= MIN_REPORTED_FRACTION
 
 
-@pytest.mark.slow
-@mark_issue("the task call renews its lease without progress", raises=CommandError)
 def test_task_whose_commit_stalls_is_repeated(tmp_path):
-    """On saturated cores the lease can expire by chance, and the query then succeeds."""
     parent_pids, stalled_pids, committed_paths, lock, has_query_ended = set(), set(), set(), Lock(), Event()
 
     def stall_commits_of_one_call(request):
         pid = get_worker_pid(request)
-        if is_heartbeat(request):
+        if is_parent_heartbeat(request):
             parent_pids.add(pid)
         if request.method == "PUT" and ".commit." in request.path:
             with lock:

@@ -1,4 +1,4 @@
-"""Open bugs after a fault of the workers' machines. Only the last statement of a test raises `AssertionError`."""
+"""Queries whose workers have a wrong clock, or cannot reach the launcher for a moment."""
 
 import time
 from threading import Event
@@ -13,7 +13,6 @@ from harness.proxy import create_lambda_error, forward_request, start_proxy
 from harness.tools import create_faketime_variables
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker commits the timeout by its own clock")
 def test_worker_with_a_fast_clock_does_not_time_out_a_query(tmp_path):
     sql = "SELECT sum(levenshtein(repeat(range::VARCHAR, 40), repeat((7 * range)::VARCHAR, 40))) FROM range(50000)"
     arguments = ["--", "/usr/bin/env", *map("=".join, create_faketime_variables("+130").items())]
@@ -24,7 +23,6 @@ def test_worker_with_a_fast_clock_does_not_time_out_a_query(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker computes the failed helpers' pieces itself")
 def test_lagging_worker_invokes_helpers_again_after_a_launcher_outage(tmp_path):
     """The first task needs minutes. On saturated cores, a first call can arrive after the outage of 2 s."""
     row_count, call_times, has_later_call = 1_600_000, [], Event()
