@@ -45,6 +45,8 @@ class Operator:
 
     def query_rows(self) -> list[Row]:
         time = "make_timestamp(ts)" if self.vendor.has_epoch_times else self.partition_column
+        if self.vendor.encoded_day_column:
+            time = f"strptime({self.partition_column}::VARCHAR, '%Y%m%d')"
         output = self.run_command("query", "query", f"SELECT id, {time}::DATE, exchange, price::BIGINT FROM t").stdout
         lines = list(csv.reader(io.StringIO(output)))[1:]
         return sorted(Row(int(id), date.fromisoformat(day), name, int(price)) for id, day, name, price in lines)
@@ -66,6 +68,13 @@ class Operator:
     def delete_rows(self, ids: set[int]) -> None:
         self.run_command("delete", "query", f"DELETE FROM t WHERE id IN ({', '.join(map(str, sorted(ids)))})")
         self.promoted_rows = {row for row in self.promoted_rows if row.id not in ids}
+
+    def repeat_cancellations(self, files: list[File]) -> None:
+        if ids := self.vendor.cancelled_ids.intersection(row.id for file in files for row in file.rows):
+            self.delete_rows(ids)
+
+    def list_versions(self) -> str:
+        return self.run_command("query", "table", "versions").stdout
 
     def is_needed(self, key: str) -> bool:
         """Returns true if `key` is that of a valid file with a row that is not promoted."""
@@ -92,14 +101,19 @@ class Operator:
         """The vendor has announced `copied_keys` as copies of earlier files. Returns true if a decision was needed."""
         decisions, options = dict[str, str](), list[str]()
         day_options, named_days = list[str](), set[date]()
+        named_keys = set[str]()
         for attempt_index in range(MAX_REFRESH_COUNT):
             arguments = [*day_options, *options, *(f"{option}={key}" for key, option in decisions.items())]
+            versions = self.list_versions()
             process = self.run_command("refresh", "table", "refresh", "t", *arguments, check=False)
             if process.returncode == 0:
-                if "--accept" in decisions.values() and self.vendor.cancelled_ids:
-                    self.delete_rows(self.vendor.cancelled_ids)
+                accepted_keys = {key for key in named_keys if decisions.get(key) != "--retire"}
+                self.repeat_cancellations([file for key, file in self.vendor.files.items() if key in accepted_keys])
                 self.stores_day_column |= bool(day_options)
                 return attempt_index > len(day_options)
+            if self.list_versions() != versions:
+                raise ViolationError("a refused refresh has committed a version")
+            keys = list[str]()
             if "`--day-column COLUMN`" in process.stderr:
                 if day_options or self.stores_day_column or self.vendor.has_date_directory:
                     raise ViolationError("the refresh asks for a day column that is known")
@@ -127,13 +141,17 @@ class Operator:
                 options = ["--missing-files=drop"]
             else:
                 raise ViolationError("the manual has no remedy for this error")
+            named_keys.update(keys)
         raise ViolationError(f"the refresh still fails after attempt_count={MAX_REFRESH_COUNT}")
 
     def undo_promotion(self) -> None:
         """Promotes the parts with missing sources, and restores the version before."""
+        expected_rows = self.query_rows()
         process = self.run_command("promote", "table", "promote", "t", check=False)
         if process.returncode == 0 and "promoted 1 part" in process.stderr:
             self.run_command("restore", "table", "restore", "t", f"--dataset-version={int(process.stdout) - 1}")
+        if self.query_rows() != expected_rows:
+            raise ViolationError("a promotion and its restore have changed the rows")
 
     def optimize_table(self) -> None:
         order = ["--partition-by", self.partition_column, "--sort-by", self.sort_columns]

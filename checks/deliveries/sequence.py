@@ -102,8 +102,7 @@ class Sequence:
         self.operator.undo_promotion()
         self.run_nightly_job()
         # To a refresh, a file that overlaps no deleted row has further rows.
-        if self.vendor.cancelled_ids:
-            self.operator.delete_rows(self.vendor.cancelled_ids)
+        self.operator.repeat_cancellations([reissue])
 
     def withdraw_file(self) -> None:
         file = self.choose_files()[0]
@@ -128,6 +127,7 @@ class Sequence:
         copied_keys = frozenset(map(self.vendor.get_key, copies))
         steps = [(self.vendor.upload_file, copies), (self.vendor.delete_object, originals)]
         self.random.shuffle(steps)
+        is_plain_move = keeps_bytes and all(self.operator.is_needed(self.vendor.get_key(file)) for file in originals)
         for file in originals:
             self.vendor.invalidate_file(file)
         for change_object, files in steps:
@@ -135,11 +135,13 @@ class Sequence:
                 change_object(file)
             if files is steps[0][1] and self.random.random() < 0.6:
                 self.run_nightly_job(copied_keys)
+                is_plain_move = False
                 if files is originals:
                     copied_keys = frozenset()
                 elif self.random.random() < 0.4:
                     self.promote_day(originals[0].day, is_delivery_complete=False)
-        self.run_nightly_job(copied_keys)
+        if self.run_nightly_job(copied_keys) and is_plain_move:
+            raise ViolationError("a moved file needed a decision")
 
     def promote_day(self, day: date | None = None, is_delivery_complete: bool = True) -> None:
         day = day or self.choose_day()

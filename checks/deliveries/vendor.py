@@ -12,6 +12,13 @@ from pyarrow import parquet
 from harness.cloud import Cloud
 
 EXCHANGES = ["A", "B"]
+DAY_MICROSECONDS = 86_400 * 10**6
+ENCODED_DAY_COLUMNS = {
+    "{date:%Y%m%d}-{exchange}-{name}": "tradedate",
+    "{date:%Y/%m/%d}/{exchange}-{name}": "pickupdate",
+    "{exchange}/{date}-{name}": "date",
+}
+"""By layout: the stored column that has the day as an integer or as text. `ts` is then an integer too."""
 LAYOUTS = [
     "{date}-{exchange}-{name}",
     "{date}/{exchange}-{name}",
@@ -29,6 +36,7 @@ LAYOUTS = [
     "tradedate={date:%Y%m%d}/exchange={exchange}/{name}",
     "yyyy={date:%Y}/mm={date:%m}/dd={date:%d}/{exchange}-{name}",
     "ym={date:%Y%m}/day={date.day}/{exchange}-{name}",
+    *ENCODED_DAY_COLUMNS,
 ]
 EXPIRIES = {"A": date(2026, 3, 20), "B": date(2026, 6, 19)}
 """By exchange."""
@@ -77,6 +85,12 @@ class Vendor:
         """`ds` is a date with the name of a day column."""
         self.start_hour = random.choice([0, 12]) if self.has_date_column else 0
         """If 12, a day ends on the next UTC date."""
+        self.encoded_day_column, self.has_times_of_day = ENCODED_DAY_COLUMNS.get(layout), False
+        if self.encoded_day_column:
+            self.has_epoch_times, self.has_date_column, self.partition_column = True, False, self.encoded_day_column
+            self.encoded_day_type, self.has_times_of_day = random.choice(["int32", "string"]), random.random() < 0.5
+            # The first nanoseconds of a day look like epoch milliseconds.
+            self.start_hour = -9
         self.days_by_key: dict[str, date] = {}
         """For all files that were ever uploaded."""
         self.files: dict[str, File] = {}
@@ -114,6 +128,11 @@ class Vendor:
         }
         if self.has_epoch_times:
             columns["ts"] = columns["ts"].cast(pa.int64())
+        if self.has_times_of_day:
+            columns["ts"] = pa.array([value % DAY_MICROSECONDS * 1000 for value in columns["ts"].to_pylist()])
+        if self.encoded_day_column:
+            days = pa.array([f"{file.day:%Y%m%d}"] * len(file.rows))
+            columns[self.encoded_day_column] = days.cast(self.encoded_day_type)
         if self.has_date_column and not self.has_date_directory:
             columns["date"] = pa.array([row.day for row in file.rows])
         if "exchange=" not in self.layout:

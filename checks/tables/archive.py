@@ -54,7 +54,7 @@ class Archive:
 
     def put_file(self, key: str, body: bytes, rows: tuple[Row, ...], schema: str) -> None:
         etag = self.client.put_object(Bucket=self.bucket, Key=key, Body=body)["ETag"]
-        self.files[key] = File(key, etag, rows, schema)
+        self.files[key] = File(key, etag, rows, schema, len(body))
         self.archived_keys.discard(key)
 
     def remove_file(self, key: str) -> None:

@@ -25,6 +25,7 @@ class File:
     etag: str
     rows: tuple[Row, ...]
     schema: str = field(default="", repr=False)
+    size: int = field(default=0, repr=False)
 
 
 @dataclass(frozen=True)
@@ -40,19 +41,33 @@ class Order:
 
 
 @dataclass(frozen=True)
+class MergedRange:
+    """The table may know of `files` only that their values are between those of `rows`."""
+
+    files: frozenset[File]
+    rows: frozenset[Row]
+
+
+@dataclass(frozen=True)
 class Part:
     sources: frozenset[File]
     order: Order
     deleted_rows: frozenset[tuple[File, Row]] = frozenset()
-    stored_days: tuple[int, ...] = field(default=(), compare=False)
-    """Set by a `DELETE` of some rows: the days of the rows in the part's files, also of those in their bitmaps."""
+    stored_rows: tuple[Row, ...] = field(default=(), compare=False)
+    """Set by a `DELETE` of some rows: the rows in the part's files, also those in their bitmaps."""
     bitmap_days: frozenset[int] = frozenset()
     """The days of the rows in those bitmaps."""
 
+    def list_rows(self) -> list[Row]:
+        if self.stored_rows:
+            return list(self.stored_rows)
+        return [row for file in self.sources for row in file.rows if (file, row) not in self.deleted_rows]
+
     def list_days(self) -> list[int]:
-        if self.stored_days:
-            return list(self.stored_days)
-        return [row.day for file in self.sources for row in file.rows if (file, row) not in self.deleted_rows]
+        return [row.day for row in self.list_rows()]
+
+    def merge_ranges(self) -> "MergedRange":
+        return MergedRange(self.sources, frozenset(self.list_rows()).union(*(file.rows for file in self.sources)))
 
     def may_have_days(self, days: list[int]) -> bool:
         own_days = self.list_days()
@@ -68,17 +83,41 @@ class Table:
     """The only source of each is a promoted file, which has one day if it is partitioned."""
     retired_files: frozenset[File] = frozenset()
     remembered_files: frozenset[File] = frozenset()
-    merged_ranges: frozenset[File] = frozenset()
-    """Each has the rows of some remembered files, for all of which one range may stand."""
+    merged_ranges: frozenset[MergedRange] = frozenset()
+    """Those of the remembered files."""
+    promoted_sources: frozenset[File] = frozenset()
+    """Also those whose retirement has ended."""
+    intact_sources: frozenset[tuple[File, File]] = frozenset()
+    """Pairs each source of a part of whole listed files with its promoted files, until one of those changes."""
+    has_deletions: bool = False
     deleted_rows: frozenset[tuple[File, Row]] = frozenset()
     """Also those of the listed files that have disappeared, which may return."""
     ignored_files: frozenset[File] = frozenset()
     doubtful_files: frozenset[File] = frozenset()
-    """They were absent when a file was accepted. If that was of their day, they lost their retirement or bitmap."""
+    """They were absent when a file of their day was accepted, so they may have lost their retirement or bitmap."""
     archived_files: frozenset[File] = frozenset()
     """As of the last refresh."""
     price_type: str | None = None
     drops_missing_files: bool = False
+    is_copied: bool = False
+    """True from a copy of the catalog until the next listing. It suspends `drops_missing_files`."""
+    is_sorted_by_time: bool = False
+    """True if the stored order surely has `ts`."""
+
+    def is_surely_promoted(self, file: File) -> bool:
+        """Returns true if the table can show that it has all rows of the retired `file`."""
+        is_intact = not self.has_deletions or any(file == source for source, _ in self.intact_sources)
+        return file in self.retired_files - self.ignored_files and is_intact
+
+    def lacks_rows(self, file: File) -> bool:
+        rows = {(row.id, row.day) for row in self.read_rows(self.base_files)}
+        return any((row.id, row.day) not in rows for row in file.rows)
+
+    def widen_remembered_file(self, file: File) -> list[File]:
+        return [file, *(widen_file(file, merged.rows) for merged in self.merged_ranges if file in merged.files)]
+
+    def widen_base_file(self, file: File) -> File:
+        return next((widen_file(file, part.merge_ranges().rows) for part in self.parts if file in part.sources), file)
 
     def list_unsorted_files(self) -> frozenset[File]:
         return self.base_files.difference(*(part.sources for part in self.parts))
@@ -143,6 +182,24 @@ def list_days(files: Iterable[File]) -> list[int]:
     return [row.day for file in files for row in file.rows]
 
 
+def parse_directory_day(file: File) -> int | None:
+    return int(file.key.split("/")[-2][-2:]) if file.key and "day=" in file.key else None
+
+
+def widen_file(file: File, rows: Iterable[Row]) -> File:
+    """Returns `file` with the ranges of `rows`, which its directory narrows."""
+    day = parse_directory_day(file)
+    return replace(file, rows=tuple(row._replace(day=day or row.day) for row in rows))
+
+
+def may_share_day(files: Iterable[File], other_files: Iterable[File]) -> bool:
+    return any(has_overlap(list_days([file]), list_days([other])) for file, other in product(files, other_files))
+
+
+def share_day(files: Iterable[File], other_files: Iterable[File]) -> bool:
+    return bool(set(list_days(files)) & set(list_days(other_files)))
+
+
 def divide_by_day(file: File) -> set[File]:
     return {replace(file, rows=tuple(row for row in file.rows if row.day == day)) for day in list_days([file])}
 
@@ -154,6 +211,25 @@ def has_overlapping_pair(files: Iterable[File], other_files: Iterable[File]) -> 
         for other in other_files
         for file in files
     )
+
+
+def has_copy(files: Iterable[File], other_files: Iterable[File]) -> bool:
+    return any(
+        file.rows and (file.key == other.key or file.etag == other.etag) for file, other in product(files, other_files)
+    )
+
+
+def may_have_copy(files: Iterable[File], ranges: Iterable[File]) -> bool:
+    """A copy with another ETag is recognized by its size and its times, in any partition."""
+    return any(
+        file.size == other.size and has_overlap((row.hour for row in file.rows), (row.hour for row in other.rows))
+        for file, other in product(files, ranges)
+    )
+
+
+def may_overlap(table: Table, files: Iterable[File], other_files: Iterable[File]) -> bool:
+    """Without `ts` in the stored order, the day alone may decide. With it, the times alone may in a flat table."""
+    return (has_overlapping_pair if table.is_sorted_by_time else may_share_day)(files, list(other_files))
 
 
 def list_subsets(items: Iterable[Item]) -> list[frozenset[Item]]:
@@ -188,6 +264,13 @@ def list_possible_moves(
             move | {file: other} for move, other in product(moves, candidates) if other not in move.values()
         ] or moves
     return moves
+
+
+def list_possible_ranges(table: Table, file: File, is_readable: bool) -> list[File]:
+    """Only the footer has the ranges of a file that `--retire` has named."""
+    if file in table.ignored_files and not is_readable:
+        return [widen_file(file, [Row(0, day, 0, 0, None) for day in (1, 31)])]
+    return table.widen_remembered_file(file)
 
 
 def predict_refresh(table: Table, listing: Listing, options: RefreshOptions) -> set[Outcome]:
@@ -238,9 +321,14 @@ def predict_refresh_with_moves(
     kept_keys = {file.key for file in files.union(moves.values())}
     removed_files = {file for file in old_files if file.rows and file.key not in kept_keys}
     undecided_files = skipped_files - select_named_files(skipped_files, options.retired_name)
+    returned_files = frozenset(file for file, old in moves.items() if old not in old_files)
+    accepted_files |= select_named_files(returned_files, options.accepted_name)
+    returned_files -= accepted_files
+    retired_sources = table.retired_files & table.remembered_files
+    lacking_files = frozenset(file for file in undecided_files if table.lacks_rows(file))
     drops_missing_files = options.drops_missing_files
     if drops_missing_files is None:
-        drops_missing_files = table.drops_missing_files
+        drops_missing_files = table.drops_missing_files and not table.is_copied
     if (
         ({file.key for file in invalid_sources} - kept_keys and not drops_missing_files)
         or (
@@ -248,13 +336,14 @@ def predict_refresh_with_moves(
             and not options.drops_missing_files
         )
         or select_named_files(undecided_files & table.ignored_files - table.remembered_files, options.accepted_name)
+        or select_named_files(lacking_files, options.accepted_name)
+        or share_day(lacking_files, accepted_files)
+        or has_overlapping_pair(lacking_files, [file for file in removed_files if not table.lacks_rows(file)])
         or (added_files | invalid_sources) & listing.archived_files
         or has_overlapping_pair(unconfirmed_files, table.remembered_files)
-        or any(
-            file.rows and (file.key == other.key or file.etag == other.etag)
-            for file in unconfirmed_files
-            for other in table.remembered_files | table.ignored_files | ignored_files
-        )
+        or has_copy(unconfirmed_files, table.remembered_files | table.ignored_files | ignored_files)
+        or has_overlapping_pair(returned_files, retired_sources)
+        or has_copy(returned_files, retired_sources)
     ):
         return refusal
     moved_rows = {(file, row) for file, old in moves.items() for other, row in table.deleted_rows if other == old}
@@ -262,6 +351,18 @@ def predict_refresh_with_moves(
     later_keys = {file.key for file in files | ignored_files}
     retired_files = frozenset(file for file in retired_files if file.key not in later_keys) | ignored_files
     absent_files = select_listed_files(retired_files.union(file for file, _ in deleted_rows) - listing.files)
+    doubtful_files = {
+        file
+        for file in absent_files
+        if not table.is_surely_promoted(file)
+        and may_share_day(list_possible_ranges(table, file, is_readable=False), accepted_files)
+    }
+    moved_ranges = {
+        MergedRange(frozenset([file]), frozenset(widened.rows))
+        for file, old in moves.items()
+        for widened in table.widen_remembered_file(old)
+        if table.select_deleted_rows(frozenset([old]))
+    }
     successor = replace(
         table,
         exists=True,
@@ -271,20 +372,39 @@ def predict_refresh_with_moves(
         retired_files=retired_files,
         remembered_files=table.remembered_files.union(file for file, _ in moved_rows),
         ignored_files=table.ignored_files | ignored_files,
-        doubtful_files=table.doubtful_files - files - ignored_files | (absent_files if accepted_files else set()),
+        doubtful_files=table.doubtful_files - files - ignored_files | doubtful_files,
+        merged_ranges=table.merged_ranges | moved_ranges,
+        is_copied=False,
         archived_files=files & listing.archived_files,
         price_type=options.price_type or table.price_type,
-        drops_missing_files=drops_missing_files if options.is_add else table.drops_missing_files,
     )
+    if options.is_add and options.drops_missing_files is not None:
+        successor = replace(successor, drops_missing_files=options.drops_missing_files)
     outcomes = {Outcome(successor, True)}
-    # The model lacks the stored order and the bounds of parts. `checks.deliveries` shows which refusals are needed.
-    remembered_days = [list_days([file]) for file in table.remembered_files | table.merged_ranges]
+
+    def may_repeat_rows(files: frozenset[File], remembered_files: frozenset[File]) -> bool:
+        ranges = [widened for file in remembered_files for widened in table.widen_remembered_file(file)]
+        return has_copy(files, remembered_files) or may_have_copy(files, ranges) or may_overlap(table, files, ranges)
+
+    def may_need_decision(file: File) -> bool:
+        is_readable = file not in listing.archived_files
+        ranges = list_possible_ranges(successor, file, is_readable)
+        if file in undecided_files and (
+            select_named_files([file], options.accepted_name) or may_share_day(ranges, accepted_files)
+        ):
+            return True
+        removed_ranges = list(map(table.widen_base_file, removed_files))
+        return (file in undecided_files or not options.drops_missing_files) and (
+            has_copy(removed_files, [file])
+            or may_have_copy(ranges, removed_ranges)
+            or may_share_day(ranges, removed_ranges)
+        )
+
     if (
         not base_files
-        or any(has_overlap(list_days([file]), days) for file in unconfirmed_files for days in remembered_days)
-        or (moves.keys() and not set(moves.values()) <= old_files and table.retired_files)
-        or (undecided_files and (options.accepted_name or removed_files))
-        or (skipped_files and removed_files and not options.drops_missing_files)
+        or may_repeat_rows(unconfirmed_files, table.remembered_files)
+        or may_repeat_rows(returned_files, retired_sources | table.promoted_sources)
+        or any(may_need_decision(file) for file in skipped_files if not table.is_surely_promoted(file))
     ):
         outcomes |= refusal
     if successor.price_type != table.price_type or {file.schema for file in files} != {old.schema for old in old_files}:
@@ -352,6 +472,13 @@ def predict_optimize(table: Table, planned_parts: list[Part], may_fail: bool, re
     return outcomes
 
 
+def store_order(outcome: Outcome, order: Order, has_fault: bool) -> Outcome:
+    """A `table optimize` that failed or had a fault may have left the earlier order."""
+    is_stored = outcome.is_success and not has_fault
+    is_sorted_by_time = order.sort_column == "ts" and (is_stored or outcome.table.is_sorted_by_time)
+    return outcome._replace(table=replace(outcome.table, is_sorted_by_time=is_sorted_by_time))
+
+
 def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> set[Outcome]:
     """Without `days`, it takes the parts with a missing or archived source."""
     readable_keys = {file.key for file in listing.files - listing.archived_files}
@@ -361,17 +488,44 @@ def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> s
     else:
         parts = {part for part in table.parts if part.may_have_days(days)}
         unsorted_files = [file for file in table.list_scanned_user_files() if has_overlap(days, list_days([file]))]
-        new_directories = list_directories(listing.files - table.base_files - table.retired_files)
-        has_new_file = any(list_directories(part.sources) & new_directories for part in parts)
-        if has_new_file or {file.key for file in unsorted_files} & {file.key for file in listing.files}:
+        directories = list_directories(file for part in parts for file in part.sources)
+
+        def is_selected(file: File) -> bool:
+            if file in listing.archived_files and parse_directory_day(file) in (None, *days):
+                return True
+            return bool(list_directories([file]) & directories) or has_overlap(days, list_days([file]))
+
+        has_listed_files = select_listed_files(table.base_files) or table.remembered_files or table.ignored_files
+        unseen_files = listing.files - table.base_files - table.retired_files if has_listed_files else frozenset()
+        listed_keys = {file.key for file in listing.files}
+        if any(map(is_selected, unseen_files)) or {file.key for file in unsorted_files} & listed_keys:
             return {Outcome(table, False)}
-        if not set(days) & set(list_days(table.base_files)):
+        if any(map(is_selected, listing.files & table.doubtful_files)):
             outcomes.add(Outcome(table, False))
-    row_counts = [[len(file.rows) for file in select_listed_files(part.sources) if file.rows] for part in parts]
-    if any(len(set(counts)) < len(counts) for counts in row_counts):
-        # Two sources may look like two deliveries.
-        outcomes.add(Outcome(table, False))
+        if not any(row.day in days for row in table.read_rows(table.base_files)):
+            outcomes.add(Outcome(table, False))
+    readable_files = listing.files - listing.archived_files
+    for part in parts:
+        for pair in combinations((file for file in select_listed_files(part.sources) if file.rows), 2):
+            left, right = pair
+            if len(left.rows) != len(right.rows) or not readable_files.intersection(pair):
+                continue
+            if left.rows == right.rows:
+                return {Outcome(table, False)}
+            if not readable_files.issuperset(pair):
+                may_be_deliveries = parse_directory_day(left) == parse_directory_day(right)
+            else:
+                compare_files = has_overlapping_pair if part.order.sort_column == "ts" else may_share_day
+                may_be_deliveries = compare_files([left], [right])
+            if may_be_deliveries:
+                outcomes.add(Outcome(table, False))
     return outcomes | {Outcome(promote_parts(table, parts), table.exists)}
+
+
+def remove_intact_sources(table: Table, changed_files: Iterable[File]) -> frozenset[tuple[File, File]]:
+    changed_files = set(changed_files)
+    sources = {pair[0] for pair in table.intact_sources if changed_files.intersection(pair)}
+    return frozenset(pair for pair in table.intact_sources if pair[0] not in sources)
 
 
 def promote_parts(table: Table, parts: Iterable[Part]) -> Table:
@@ -379,15 +533,20 @@ def promote_parts(table: Table, parts: Iterable[Part]) -> Table:
         name = ",".join(sorted(f"({file.key} {file.etag})" for file in part.sources))
         merged_file = File(None, f"{len(table.promoted_parts)} {name}", tuple(sorted(table.read_rows(part.sources))))
         files = divide_by_day(merged_file) if part.order.is_partitioned else {merged_file}
+        listed_files = select_listed_files(part.sources)
+        is_intact = listed_files == part.sources and not part.deleted_rows and not part.stored_rows
+        intact_sources = remove_intact_sources(table, part.sources)
         table = replace(
             table,
             base_files=table.base_files - part.sources | files,
             parts=table.parts - {part},
             promoted_parts=table.promoted_parts | {Part(frozenset([file]), part.order) for file in files},
-            merged_ranges=table.merged_ranges | {merged_file},
+            merged_ranges=table.merged_ranges | {part.merge_ranges()},
+            promoted_sources=table.promoted_sources | listed_files,
+            intact_sources=intact_sources.union(product(listed_files, files) if is_intact else ()),
             deleted_rows=table.deleted_rows - part.deleted_rows,
-            retired_files=table.retired_files | select_listed_files(part.sources),
-            remembered_files=table.remembered_files | select_listed_files(part.sources),
+            retired_files=table.retired_files | listed_files,
+            remembered_files=table.remembered_files | listed_files,
         )
     return table
 
@@ -402,9 +561,10 @@ def delete_from_part(table: Table, part: Part, selected_rows: set[tuple[File, Ro
     sources = part.sources - emptied_files
     table = replace(table, deleted_rows=table.deleted_rows | selected_rows)
     kept_days = {row.day for row in table.read_rows(sources)}
-    stored_days = tuple(day for day in part.list_days() if day in kept_days or not part.order.is_partitioned)
+    stored_rows = tuple(row for row in part.list_rows() if row.day in kept_days or not part.order.is_partitioned)
     bitmap_days = part.bitmap_days | {row.day for file, row in selected_rows if file in part.sources}
-    return Part(sources, part.order, table.select_deleted_rows(sources), stored_days, bitmap_days & set(stored_days))
+    bitmap_days &= {row.day for row in stored_rows}
+    return Part(sources, part.order, table.select_deleted_rows(sources), stored_rows, bitmap_days)
 
 
 def predict_delete(table: Table, listing: Listing, is_selected: Callable[[Row], bool]) -> set[Outcome]:
@@ -422,15 +582,19 @@ def predict_delete(table: Table, listing: Listing, is_selected: Callable[[Row], 
         else:
             next_parts.add(delete_from_part(table, part, selected_rows, changed_files - kept_files))
     base_files, listed_files = table.base_files - (changed_files - kept_files), select_listed_files(changed_files)
-    groups = [listed_files, *(part.sources for part in dropped_parts if not part.sources & kept_files)]
-    merged_files = [File(None, "", tuple(row for file in files for row in file.rows)) for files in groups]
+    merged_ranges = {part.merge_ranges() for part in dropped_parts}
+    for day in set(list_days(listed_files)):
+        files = frozenset(file for file in listed_files if day in list_days([file]))
+        merged_ranges.add(MergedRange(files, frozenset(row for file in files for row in file.rows)))
     successor = replace(
         table,
         base_files=base_files,
         parts=table.parts - dropped_parts | next_parts,
         retired_files=table.retired_files | listed_files - kept_files,
         remembered_files=table.remembered_files | listed_files,
-        merged_ranges=table.merged_ranges.union(divide_by_day(merged_files[0]), merged_files[1:]),
+        merged_ranges=table.merged_ranges | merged_ranges,
+        intact_sources=remove_intact_sources(table, changed_files),
+        has_deletions=table.has_deletions or bool(selected_rows),
         deleted_rows=frozenset(
             pair for pair in table.deleted_rows | selected_rows if pair[0] not in table.base_files - base_files
         ),
@@ -445,17 +609,30 @@ def predict_restore(table: Table, listing: Listing, source_listing: Listing, ear
     If another file may replace a deleted source, the part stays, and the next refresh must ask.
     """
     is_restorable = earlier.exists and earlier.list_scanned_user_files() <= listing.files - listing.archived_files
-    if table.exists and not table.drops_missing_files:
+    earlier = replace(earlier, is_copied=False)
+    if table.exists and (table.is_copied or not table.drops_missing_files):
         earlier = replace(earlier, drops_missing_files=False)
     if not is_restorable:
         return {Outcome(table, False)}
     known_files = source_listing.files.union(*(part.sources for part in table.parts))
     parts = frozenset(part for part in earlier.parts if select_listed_files(part.sources) - known_files)
     keys = {file.key for file in source_listing.files}
-    # The model lacks the bounds of parts, so any listed file may overlap.
-    ambiguous_parts = [part for part in parts if keys and {file.key for file in part.sources} - {None} - keys]
+    old_files = {file for file in select_listed_files(earlier.base_files) if file.rows and file.key in keys}
+    new_files = source_listing.files - source_listing.archived_files - earlier.base_files - earlier.retired_files
+    possible_files = [*map(earlier.widen_base_file, old_files), *new_files]
+    possible_files += source_listing.files & earlier.doubtful_files
+    etags = {file.key: file.etag for file in source_listing.files}
+    copied_etags = {etags[file.key] for file in old_files | new_files if file.rows}
+    replaced_parts, ambiguous_parts = set(), []
+    for part in parts:
+        deleted_files = [file for file in select_listed_files(part.sources) if file.key not in keys]
+        rows = [replace(file, rows=tuple(set(file.rows) & set(part.list_rows()))) for file in deleted_files]
+        if share_day(rows, old_files | new_files) or any(file.etag in copied_etags for file in deleted_files):
+            replaced_parts.add(part)
+        elif may_share_day(map(earlier.widen_base_file, deleted_files), possible_files):
+            ambiguous_parts.append(part)
     outcomes = set()
-    for kept_parts in list_subsets(ambiguous_parts):
+    for kept_parts in map(replaced_parts.union, list_subsets(ambiguous_parts)):
         restored = replace(earlier, drops_missing_files=earlier.drops_missing_files and not kept_parts)
         outcomes.add(Outcome(promote_parts(restored, parts - kept_parts), True))
     return outcomes

@@ -11,7 +11,7 @@ import subprocess
 import sys
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import date, datetime, timedelta
 from random import Random
 from uuid import uuid4
@@ -266,7 +266,8 @@ class Sequence:
             outcomes = set[Outcome]().union(
                 *(model.predict_optimize(table, parts, may_fail, reports) for parts in plans)
             )
-            return outcomes | ({Outcome(table, True)} if has_fault and [] in plans else set())
+            outcomes |= {Outcome(table, True)} if has_fault and [] in plans else set()
+            return {model.store_order(outcome, order, has_fault) for outcome in outcomes}
 
         arguments = ["table", "optimize", "t", "--sort-by", order.sort_column]
         self.run_change("optimize", arguments + ["--partition-by", "day"] * order.is_partitioned, predict_outcomes)
@@ -350,6 +351,7 @@ class Sequence:
             else:
                 client.put_object(**copy, Body=stored["Body"].read())
             client.delete_object(**original)
+        self.tables = {replace(table, is_copied=table.exists) for table in self.tables}
         if changes_etags:
             self.has_pinned_etags, self.pinned_numbers = False, set()
         self.counts["restore_backup", "succeeded"] += 1
