@@ -4,16 +4,18 @@ import json
 import re
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 from dataclasses import replace
 from datetime import datetime, timedelta
+from email.utils import formatdate
 
 import pytest
 
 from harness.objects import get_root_key, list_paths, read_object, write_object
 from harness.process import build_environment, wait_until
 from harness.proxied_cloud import start_proxied_cloud
-from harness.proxy import forward_request, start_proxy
+from harness.proxy import create_s3_error, forward_request, start_proxy
 from tests.support.backups import copy_paths, read_insertions
 
 LARGE_SQL = "SELECT random() AS r FROM range(200000)"
@@ -341,6 +343,43 @@ def test_backup_lease_defers_deletion_for_a_week(installation, proxied_cloud, is
         proxied_cloud.client_proxy.handler = age_listings(timedelta(days=age_days))
         assert ("retained/backup-1" in installation.run_command(*arguments).stderr) == (age_days < 7)
         assert bool(list_table_files(own)) == (age_days < 7)
+
+
+def test_backup_lease_of_an_enclosing_url_defers_deletion(installation, proxied_cloud):
+    own = installation.with_catalog(f"{get_root_key(installation)}users/alice")
+    run_sql(own, "CREATE TABLE t AS SELECT 1 AS n; DROP TABLE t")
+    write_object(installation, "catalog/retained/backup-1", b"")
+    assert "retained/backup-1" in own.run_command("gc", "--version-retention=0s").stderr
+    assert list_table_files(own)
+
+    def deny_other_prefixes(request):
+        is_denied = request.method == "GET" and "list-type" in request.target and "backup-" in request.target
+        is_denied &= "alice" not in request.target
+        return create_s3_error(403, "AccessDenied") if is_denied else forward_request(request)
+
+    proxied_cloud.client_proxy.handler = deny_other_prefixes
+    own.run_command("gc", "--version-retention=0s")
+    assert not list_table_files(own)
+
+
+@pytest.mark.parametrize("wrong_clock", ["response", "lease"])
+def test_one_wrong_clock_in_the_store_does_not_end_a_backup_lease(installation, proxied_cloud, wrong_clock):
+    def advance_date(request):
+        response = forward_request(request)
+        if response.status != 200 or "list-type" not in request.target or "backup-" not in request.target:
+            return response
+        headers = [header for header in response.headers if header[0].lower() != "date"]
+        return replace(response, headers=[*headers, ("Date", formatdate(time.time() + 8 * 86_400, usegmt=True))])
+
+    run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n; DROP TABLE t")
+    # The script of an earlier release stores no number.
+    write_object(installation, "catalog/retained/backup-1", b"%d\n" % time.time() if wrong_clock == "lease" else b"")
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(days=8)) if wrong_clock == "lease" else advance_date
+    assert "retained/backup-1" in installation.run_command("gc", "--version-retention=0s").stderr
+    assert list_table_files(installation)
+    write_object(installation, "catalog/retained/backup-1", b"%d\n" % (time.time() - 8 * 86_400))
+    installation.run_command("gc", "--version-retention=0s")
+    assert not list_table_files(installation)
 
 
 def test_damaged_write_record_is_skipped(installation):

@@ -192,3 +192,15 @@ def test_restore_finds_a_reissue_in_another_directory_of_the_day(table):
     table.cloud.run_command("table", "restore", "t", "--dataset-version", number - 1)
     table.refresh_files("--missing-files", "drop")
     assert read_ids(table) == [2]
+
+
+def test_restore_keeps_the_day_column_of_a_table_that_was_added_again_without_one(table):
+    table.put_file("a", id=[1], load_time=[1_767_571_200])
+    number = int(table.add_files("--day-column", "load_time").stdout)
+    table.cloud.run_command("table", "remove", "t")
+    table.add_files()
+    table.cloud.run_command("table", "restore", "t", "--dataset-version", number)
+    table.run_sql("DELETE FROM t")
+    table.put_file("b", id=[2], load_time=[1_768_000_000])
+    table.refresh_files()
+    assert read_ids(table) == [2]

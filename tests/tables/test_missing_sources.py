@@ -6,7 +6,8 @@ from datetime import datetime
 
 import pytest
 
-from harness.objects import get_root_key, list_paths, read_object
+from harness.objects import copy_installation, delete_installation, get_root_key, list_paths, read_object
+from harness.process import REPOSITORY_DIRECTORY
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
 from tests.support.multipart_uploads import upload_in_parts
@@ -204,3 +205,57 @@ def test_directory_does_not_become_a_partition_that_promoted_rows_lack(cloud):
     table.refresh_files("--accept", f"{table.url}/day=2/a.parquet", "--retire", f"{table.url}/other/")
     table.run_sql("INSERT INTO t SELECT id, nullif(id, 0) FROM saved")
     assert table.run_sql("SELECT id, day FROM t ORDER BY id") == ["0,", "1,1", "2,2"]
+
+
+@pytest.mark.parametrize("first_command", [[], ["gc", "--version-retention=0s"], ["table", "restore", "t"]])
+def test_first_refresh_of_a_backup_keeps_a_day_that_was_promoted_later(table, first_command):
+    number = int(table.add_files("--missing-files", "drop").stdout)
+    backup = table.cloud.with_catalog(f"backups/{table.prefix}")
+    copy_installation(table.cloud, backup)
+    table.promote_parts("--partition", "day=1")
+    table.delete_file("day=1/a.parquet")
+    table.cloud, is_restore = backup, "restore" in first_command
+    if first_command:
+        backup.run_command(*first_command, *[f"--dataset-version={number}"] * is_restore)
+    table.assert_refresh_fails("day=1/a.parquet`; restore them")
+    table.promote_parts()
+    table.refresh_files()
+    assert read_ids(table) == [0, 1, 2, 3, 4]
+    table.delete_file("day=2/a.parquet")
+    assert backup.run_command("table", "refresh", check=False).returncode == int(is_restore)
+
+
+def test_documented_refresh_keeps_such_a_day_in_a_backup_that_is_restored_in_place(table):
+    table.add_files("--missing-files", "drop")
+    backup = table.cloud.with_catalog(f"backups/{table.prefix}")
+    copy_installation(table.cloud, backup)
+    table.promote_parts("--partition", "day=1")
+    table.delete_file("day=1/a.parquet")
+    delete_installation(table.cloud)
+    copy_installation(backup, table.cloud)
+    manual = (REPOSITORY_DIRECTORY / "docs/versions.md").read_text()
+    [options] = re.findall("To restore, copy the backup .*? `coldq table refresh(.*?)`", manual)
+    table.assert_refresh_fails("day=1/a.parquet`; restore them", *options.split())
+
+
+@pytest.mark.parametrize("selection", ["--partition=day=2", "--all"])
+@pytest.mark.parametrize("name", ["day=2/late/a.parquet", "day=2/000000_0"])
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_promotion_fails_if_its_partition_has_a_file_that_no_refresh_has_seen(table, selection, name, is_promoted):
+    if is_promoted:
+        table.promote_parts("--all")
+    table.put_file(name, id=[5])
+    table.client.put_object(Bucket=table.cloud.bucket, Key=f"{table.prefix}/day=1/notes", Body=b"no Parquet file")
+    assert f"overwritten files: `{table.prefix}/{name}`;" in table.promote_parts(selection, check=False).stderr
+    table.promote_parts("--partition=day=1")
+
+
+def test_promotion_finds_an_unseen_file_by_its_stored_partition_column(cloud):
+    table = Table(cloud)
+    table.put_file("x/1.parquet", day=[1], id=[1])
+    table.put_file("x/2.parquet", day=[2], id=[2])
+    table.add_files()
+    table.optimize_files()
+    table.put_file("y/2.parquet", day=[2], id=[3])
+    assert "y/2.parquet`" in table.promote_parts("--partition=day=2", check=False).stderr
+    table.promote_parts("--partition=day=1")

@@ -1,7 +1,7 @@
 //! `gc --version-retention`: expires dataset versions, and deletes their files once nothing reads them.
 //!
 //! A catalog is read by the queries and the backups of several installations, and `COLDQ_URL` may name any of them. So
-//! all that are known to use the catalog are consulted.
+//! all that are known to use the catalog are consulted. The backup of any URL that encloses it copies it too.
 
 use std::time::Duration;
 
@@ -19,6 +19,13 @@ pub struct ExpiryReport {
     pub deleted_files: Vec<ObjectSummary>,
     /// Set if a running backup has deferred the deletion.
     pub backup_lease: Option<ObjectLocation>,
+}
+
+/// Returns the directories above `url`, up to its bucket.
+fn list_enclosing_urls(url: &ObjectLocation) -> Vec<ObjectLocation> {
+    let key = url.key.trim_end_matches('/');
+    let lengths = (!key.is_empty()).then_some(0).into_iter().chain(key.match_indices('/').map(|(index, _)| index + 1));
+    lengths.map(|length| ObjectLocation::new(&url.bucket, &key[..length])).collect()
 }
 
 impl Connection {
@@ -44,6 +51,14 @@ impl Connection {
         }
         let mut urls = catalog.list_installations(numbers.start).await?;
         urls.extend([self.deployment.root.join(""), self.get_catalog_url().clone()]);
+        for url in list_enclosing_urls(self.get_catalog_url()).iter().filter(|url| !urls.contains(url)) {
+            match self.open_catalog(url).find_backup_lease(clock).await {
+                // The credentials may be limited to the catalog's own prefix.
+                Err(CatalogError::Store(error)) if error.get_code() == "AccessDenied" => {}
+                Ok(None) => {}
+                lease => return Ok(ExpiryReport { backup_lease: lease?, ..ExpiryReport::default() }),
+            }
+        }
         for url in &urls {
             match self.open_catalog(url).find_backup_lease(clock).await {
                 // The installation's bucket is deleted.

@@ -2,15 +2,15 @@
 
 use std::collections::HashMap;
 
-use coldq_aws::{ObjectSummary, StorageClass};
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::tables::state::{FileStatistics, PendingDecisions, RefreshStatistics};
 use crate::tables::table_builder::CONCURRENT_FOOTER_COUNT;
 use crate::{
-    Catalog, CatalogError, ColumnStatistics, Containers, DataFile, FileIndex, FileLayout, PinnedObject, Result,
-    TableColumn, TableOrder, TableRecord, TableState, describe_row_groups, read_footer,
+    Catalog, CatalogError, ColumnStatistics, Containers, DataFile, FileIndex, FileLayout, PartSelection, PinnedObject,
+    Result, TableColumn, TableOrder, TableRecord, TableState, describe_row_groups, read_footer,
 };
 
 /// Returns one container. Its bounds are unknown if the file's types or directories do not fit `columns`.
@@ -72,6 +72,26 @@ impl Catalog {
             self.read_statistics(&record.url.bucket, decisions.list_ignored_objects(), columns)
         )?;
         Ok(RefreshStatistics { previous_scan_list, next_scan_list, ignored_files })
+    }
+
+    /// Fails if `selection`, which has the parts at `part_indices`, has a file of `url` that no refresh has seen.
+    pub(super) async fn check_unseen_files(
+        &self,
+        url: &ObjectLocation,
+        state: &TableState,
+        selection: &PartSelection,
+        part_indices: &[usize],
+        objects: &HashMap<String, ObjectSummary>,
+    ) -> Result<()> {
+        // The URL of a table from `CREATE TABLE` has its written files.
+        if state.has_only_written_files() {
+            return Ok(());
+        }
+        let candidates = state.list_unseen_candidates(url, selection, part_indices, objects);
+        let readable_objects = candidates.iter().filter(|object| object.storage_class != StorageClass::Archived);
+        let columns = state.columns.iter().filter(|column| selection.names_column(column)).cloned().collect();
+        let statistics = self.read_statistics(&url.bucket, readable_objects.copied().collect(), columns).await?;
+        state.check_unseen_files(selection, part_indices, &candidates, &statistics)
     }
 
     /// Fails if two sources of one of the parts at `part_indices` look like two deliveries of the same rows, unless

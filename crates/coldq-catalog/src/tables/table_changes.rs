@@ -103,7 +103,7 @@ impl Catalog {
         Ok(objects)
     }
 
-    /// Returns all written objects, and those under `url` if `state` has a listed file.
+    /// Returns all written objects, and those under `url` if `state` has or remembers a listed file.
     async fn list_table_objects(
         &self,
         url: &ObjectLocation,
@@ -112,7 +112,7 @@ impl Catalog {
         let mut objects = self.list_written_objects().await?;
         let prefix = find_literal_prefix(url).unwrap_or_else(|| url.join(""));
         let mut keys = state.iterate_listed_files().map(|file| &file.key).collect_vec();
-        keys.extend((!keys.is_empty()).then_some(&prefix.key));
+        keys.extend((!state.has_only_written_files()).then_some(&prefix.key));
         objects.extend(self.list_enclosing_objects(&url.bucket, keys).await?);
         Ok(objects)
     }
@@ -153,7 +153,8 @@ impl Catalog {
             )?;
             let statistics = files.index_statistics();
             let part_indices = state.select_parts(selection, &objects, &statistics)?;
-            let related_keys = state.check_promotion(&record.url, selection, &part_indices, &objects)?;
+            let related_keys = state.check_promotion(&record.url, &part_indices, &objects)?;
+            self.check_unseen_files(&record.url, &state, selection, &part_indices, &objects).await?;
             self.check_deliveries(record, &state, &part_indices, &objects, accepted_names).await?;
             let sources =
                 part_indices.iter().flat_map(|&index| &state.parts[index].sources).map(|indexed| &indexed.file);

@@ -21,7 +21,8 @@ use crate::tables::table_builder::TableBuilder;
 use crate::versions::written_paths::{find_catalog_root, split_write_path};
 use crate::{
     Catalog, CatalogError, DataFile, DatasetVersion, IndexedFile, MissingFiles, RefreshChoices, ResolveSnapshot,
-    Result, SchemaOptions, Snapshot, SnapshotSelection, TableFiles, TableRecord, TableState, locate_file,
+    Result, SchemaOptions, Snapshot, SnapshotSelection, TableFiles, TableRecord, TableSettings, TableState,
+    locate_file,
 };
 
 #[derive(Debug, Clone)]
@@ -169,7 +170,8 @@ impl TableRefresh {
         if let Some(record) = &converted {
             upgrade = record.prepare_refresh(&mut known_state, objects);
         }
-        let mut plan = known_state.plan_refresh(url, objects, choices, &settings, files.is_some())?;
+        let obeyed_settings = TableSettings { drops_missing_files: base.drops_missing_files(name), ..settings.clone() };
+        let mut plan = known_state.plan_refresh(url, objects, choices, &obeyed_settings, files.is_some())?;
         let (new_files, skipped_keys) = describe_objects(url, &plan.new_objects, &mut self.footers, run_graph).await?;
         let mut next = plan.add_files(new_files);
         if listing.candidates.is_some() && snapshot.is_none() {

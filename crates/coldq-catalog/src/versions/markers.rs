@@ -1,17 +1,20 @@
-//! The empty objects in `retained/`, which limit what garbage collection deletes.
+//! The objects in `retained/`, which limit what garbage collection deletes.
 //!
 //! | Name | Meaning |
 //! |---|---|
 //! | `NUMBER` | The first is the first version whose files remain. Before format 4, the last recorded the expiry |
 //! | `files-NUMBER` | The same, once the catalog has a barrier. Earlier releases ignore these names |
-//! | `backup-NAME` | The lease of a running backup of this `COLDQ_URL`, which the operator's script stores |
+//! | `backup-NAME` | The lease of a running backup of this `COLDQ_URL`, which the operator's script stores. It has the Unix time in seconds |
 //!
 //! A release of formats 1 to 3 assumes that no file returns to the dataset, and so reads only the versions between its
 //! markers. The barrier makes a version of the current format its first marker, so it deletes nothing or fails.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use coldq_aws::{ObjectLocation, PutMode, StoreClock};
+use coldq_aws::{
+    CloudErrorKind, GetOptions, ObjectLocation, ObjectSummary, PutMode, StoreClock, convert_to_unix_ms,
+    is_age_plausible,
+};
 use itertools::Itertools;
 
 use crate::versions::version_keys::{get_object_name, parse_padded_number};
@@ -83,11 +86,30 @@ impl Catalog {
         self.replace_markers(PLAIN_PREFIX, &plain_numbers, number).await
     }
 
+    /// Returns true if `lease` is deleted, or is old by the store's clock and by those of the clients.
+    async fn has_lease_ended(&self, lease: &ObjectSummary, clock: &StoreClock) -> Result<bool> {
+        if clock.get_time_since(lease.modified_unix_ms) < LEASE_DURATION {
+            return Ok(false);
+        }
+        let location = ObjectLocation::new(&self.root.bucket, &lease.key);
+        let body = match self.store.get_object(&location, GetOptions::default()).await {
+            Err(error) if error.kind == CloudErrorKind::NotFound => return Ok(true),
+            object => object?.body,
+        };
+        // The script of an earlier release stores a date in the format of its locale.
+        let seconds = String::from_utf8_lossy(&body).trim().parse::<u64>();
+        let writer_unix_ms = seconds.map_or(lease.modified_unix_ms, |seconds| seconds.saturating_mul(1000));
+        Ok(is_age_plausible(LEASE_DURATION, writer_unix_ms, convert_to_unix_ms(SystemTime::now())))
+    }
+
     /// Returns the lease of a running backup, if there is one. Call it after committing an expiry: a backup that
     /// stores its lease later copies that version, and so needs none of the expired files.
     pub async fn find_backup_lease(&self, clock: &StoreClock) -> Result<Option<ObjectLocation>> {
-        let leases = self.store.list_objects(&self.locate_markers(LEASE_PREFIX)).await?;
-        let lease = leases.into_iter().find(|lease| clock.get_time_since(lease.modified_unix_ms) < LEASE_DURATION);
-        Ok(lease.map(|lease| ObjectLocation::new(&self.root.bucket, lease.key)))
+        for lease in self.store.list_objects(&self.locate_markers(LEASE_PREFIX)).await? {
+            if !self.has_lease_ended(&lease, clock).await? {
+                return Ok(Some(ObjectLocation::new(&self.root.bucket, lease.key)));
+            }
+        }
+        Ok(None)
     }
 }

@@ -87,7 +87,7 @@ impl Catalog {
         let mut table = self.convert_table(table).await?.into_owned();
         // The choice describes the user's files, which a restore does not change.
         if let Some(current) = current.filter(|current| current.url == table.url) {
-            table.settings.day_column.clone_from(&current.settings.day_column);
+            table.settings.day_column = current.settings.day_column.clone().or(table.settings.day_column);
         }
         self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current).await
     }
@@ -112,8 +112,8 @@ impl Catalog {
             self.load_version(Some(number)).await?;
         }
         let (mut table, restoration) = table?;
-        if base.find_table(name).is_some_and(|current| !current.settings.drops_missing_files) {
-            // A choice that was withdrawn must not let a later refresh remove rows.
+        if base.find_table(name).is_some() && !base.drops_missing_files(name) {
+            // A choice that was withdrawn or is suspended must not let a later refresh remove rows.
             Arc::make_mut(&mut table).settings.drops_missing_files = false;
         }
         if source.has_earlier_format() {

@@ -25,6 +25,8 @@ pub struct DatasetVersion {
     pub statement: String,
     /// The `COLDQ_URL` of the client that committed it, if that is not the catalog's own URL. A copy has none.
     pub(crate) installation_url: Option<ObjectLocation>,
+    /// The last version that was committed at another URL, from which the catalog was copied, or 0.
+    pub(crate) last_copied_number: u64,
     /// The format of the stored record.
     pub(crate) format: u32,
     pub(crate) ancestry: Ancestry,
@@ -72,6 +74,13 @@ impl DatasetVersion {
     /// a newer listing may leave it unchanged, while a concurrent older one differs.
     pub(crate) fn get_listing_number(&self, name: &str) -> u64 {
         self.listing_numbers.get(&name.to_ascii_lowercase()).copied().unwrap_or(0)
+    }
+
+    /// Returns true if a refresh obeys a stored `--missing-files drop` of table `name`. The first one in a copy of the
+    /// catalog does not: the original may have promoted the missing files since.
+    pub(crate) fn drops_missing_files(&self, name: &str) -> bool {
+        self.find_table(name).is_some_and(|table| table.settings.drops_missing_files)
+            && (self.last_copied_number == 0 || self.get_listing_number(name) > self.last_copied_number)
     }
 
     /// Call it in the edit of [`Catalog::update_version`].

@@ -57,9 +57,12 @@ struct VersionMessage {
     /// See [`DatasetVersion::installation_url`].
     #[prost(string, optional, tag = 11)]
     installation_url: Option<String>,
-    /// The root of the catalog at the commit. It is set with `installation_url`, which says nothing about a copy.
+    /// The root of the catalog at the commit. Earlier releases set it only with `installation_url`.
     #[prost(string, optional, tag = 12)]
     catalog_root: Option<String>,
+    /// See [`DatasetVersion::last_copied_number`]. It is not in the dataset, so that earlier releases can still commit.
+    #[prost(uint64, tag = 13)]
+    last_copied_number: u64,
 }
 
 #[derive(Message)]
@@ -126,7 +129,8 @@ pub(super) fn encode_version(version: &DatasetVersion, root: &ObjectLocation) ->
         is_superseded_history: version.is_superseded_history,
         dataset: dataset.encode_to_vec().into(),
         installation_url: version.installation_url.as_ref().map(ObjectLocation::to_string),
-        catalog_root: version.installation_url.as_ref().map(|_| root.to_string()),
+        catalog_root: Some(root.to_string()),
+        last_copied_number: version.last_copied_number,
     })
 }
 
@@ -144,13 +148,15 @@ fn decode_current_format(record: &[u8], root: &ObjectLocation) -> Result<Dataset
         let hash = hash.try_into().ok().filter(|_| number < message.number).map(u128::from_be_bytes);
         Ok((number, hash.ok_or_else(|| CatalogError::CorruptRecord(format!("ancestor {number} is invalid")))?))
     });
-    let installation_url = message.installation_url.filter(|_| message.catalog_root == Some(root.to_string()));
+    let is_copied = message.catalog_root.is_some_and(|stored_root| stored_root != root.to_string());
+    let installation_url = message.installation_url.filter(|_| !is_copied);
     Ok(DatasetVersion {
         number: message.number,
         created_unix_ms: message.created_unix_ms,
         author: message.author,
         statement: message.statement,
         installation_url: installation_url.map(|url| url.parse()).transpose().map_err(CatalogError::CorruptRecord)?,
+        last_copied_number: if is_copied { message.number } else { message.last_copied_number },
         format: FORMAT_VERSION,
         ancestry: Ancestry { hash: 0, ancestor_hashes: hashes.collect::<Result<_>>()? },
         listing_state: ListingState { ancestor_etag_hash: message.ancestor_etag_hash, ..ListingState::default() },

@@ -7,7 +7,7 @@
 use arrow::datatypes::DataType;
 use itertools::Itertools;
 
-use super::overlap::DATE_NUMBERS;
+use super::overlap::{DATE_NUMBERS, find_range};
 use super::{TableOrder, TableState};
 use crate::columns::hive::find_directory_value;
 use crate::tables::table::find_column;
@@ -43,6 +43,8 @@ pub(super) struct DayColumns<'a> {
     pub is_declared: bool,
     /// The partition columns and the order's dates that may be the day of a delivery, since `--day-column` names another.
     pub delivery_columns: Vec<&'a TableColumn>,
+    /// The integer columns that have a time of day in a remembered file, so that no value of them is surely an epoch time.
+    pub time_of_day_columns: Vec<&'a TableColumn>,
     /// The directories whose values only number the days of a month or a year.
     ordinal_columns: Vec<&'a TableColumn>,
 }
@@ -96,11 +98,12 @@ impl TableColumn {
             || self.partitions_table(order) && self.strip_last_word(&DAY_WORDS).is_some()
     }
 
-    /// Returns true for an integer or text column with a name such as `date`, `trade_day` or `tradedate`.
+    /// Returns true for an integer or text column with a name such as `date`, `trade_day` or `pickupdate`, unlike `is_update`.
     pub(super) fn may_have_encoded_days(&self) -> bool {
         let name = self.name.to_ascii_lowercase();
         (self.data_type.is_integer() || self.data_type.is_string())
-            && (self.strip_last_word(&DAY_WORDS).is_some() || name.ends_with("date") && !name.ends_with("update"))
+            && (self.strip_last_word(&DAY_WORDS).is_some()
+                || name.ends_with("date") && self.strip_last_word(&["update"]).is_none())
     }
 
     /// Returns true for a name such as `ts`, `sip_timestamp` or `ts_event`.
@@ -200,12 +203,19 @@ impl<'a> DayColumns<'a> {
                     && state.iterate_directory_values(column).any(has_digit)
             }));
         }
+        let has_times_of_day = |column: &&TableColumn| {
+            let mut ranges = state.remembered_files.iter().filter_map(|group| find_range(&group.ranges, column));
+            !column.has_days(order)
+                && column.may_have_epoch_times(order)
+                && ranges.any(|range| range.has_times_of_day().unwrap_or(true))
+        };
         let is_ordinal = |column: &&TableColumn| state.has_numeric_directories(column, MAX_ORDINAL_LENGTH);
         let mut days = Self {
             columns,
             order,
             ordinal_columns: candidates.iter().copied().filter(is_ordinal).collect(),
             candidates,
+            time_of_day_columns: columns.iter().filter(has_times_of_day).collect(),
             has_calendar_directories: state.has_calendar_directories(&directory_columns),
             directory_columns,
             is_declared: declared_column.is_some(),
@@ -253,7 +263,8 @@ impl<'a> DayColumns<'a> {
 
     /// Returns the names of the columns that may have the day, unless the user has chosen one or only one shows it.
     pub fn list_ambiguous_names(&self) -> Option<Vec<String>> {
-        if self.candidates.is_empty() {
+        let is_time_of_day = |column| !self.is_declared && self.time_of_day_columns.contains(column);
+        if self.candidates.iter().all(is_time_of_day) {
             return Some(Vec::new());
         }
         let names = self.candidates.iter().chain(&self.directory_columns).map(|column| column.name.clone());

@@ -8,6 +8,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Scalar, make_comparator, new_null_a
 use arrow::compute::kernels::cmp::{lt, lt_eq};
 use arrow::compute::{SortOptions, or_kleene};
 use arrow::datatypes::{DataType, Date32Type, Int64Type};
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use bytes::Bytes;
 use itertools::Itertools;
 
@@ -52,13 +53,16 @@ pub(super) struct ComparedFiles<'a> {
 }
 
 /// The columns in which two files are compared. They overlap if they do in all of `required_columns`, and in one of
-/// `alternative_columns` that may have values in both. If there is none, `fallback_columns` take their place. An unknown
-/// range overlaps every other.
+/// `alternative_columns` that may have values in both. If there is none, `fallback_columns` take their place, and else
+/// `sort_column`. An unknown range overlaps every other.
 #[derive(Default)]
 pub(super) struct OverlapRule<'a> {
     required_columns: Vec<&'a TableColumn>,
     alternative_columns: Vec<&'a TableColumn>,
     fallback_columns: Vec<&'a TableColumn>,
+    sort_column: Option<&'a TableColumn>,
+    /// See [`DayColumns::time_of_day_columns`].
+    time_of_day_columns: Vec<&'a TableColumn>,
     /// If true, an integer in `alternative_columns` counts even if it is no epoch time.
     is_declared: bool,
     /// If true, files do not overlap unless an alternative column shows it.
@@ -219,6 +223,11 @@ impl ColumnRange {
         Ok(find_epoch_ranges(&bounds[0], &bounds[1])?[0])
     }
 
+    pub(super) fn has_times_of_day(&self) -> Result<bool> {
+        let bounds = decode_arrays(&self.bounds)?;
+        Ok(bounds[0].data_type().is_integer() && find_time_of_day_ranges(&bounds[0], &bounds[1])?[0])
+    }
+
     /// Returns for each container in `statistics` true if none of its non-null values is in this range of `column`.
     fn find_disjoint_containers(
         &self,
@@ -274,6 +283,20 @@ fn find_epoch_ranges(minimums: &ArrayRef, maximums: &ArrayRef) -> Result<Vec<boo
     let may_be_time = |bound: Option<i64>| bound.is_none_or(|bound| convert_epoch_time(bound).is_some());
     let ranges = minimums.as_primitive::<Int64Type>().iter().zip(maximums.as_primitive::<Int64Type>());
     Ok(ranges.map(|(minimum, maximum)| may_be_time(minimum) || may_be_time(maximum)).collect())
+}
+
+/// Returns for each range true if its bounds fit nanoseconds since midnight, and a positive one is no epoch time. Those from
+/// 00:16:40 to 01:08:22 also fit epoch milliseconds.
+fn find_time_of_day_ranges(minimums: &ArrayRef, maximums: &ArrayRef) -> Result<Vec<bool>> {
+    let (minimums, maximums) = (cast_or_null(minimums, &DataType::Int64)?, cast_or_null(maximums, &DataType::Int64)?);
+    let is_time_of_day = |bounds: [i64; 2]| {
+        bounds.iter().all(|bound| (0..NANOSECONDS_IN_DAY).contains(bound))
+            && bounds.iter().any(|&bound| bound > 0 && convert_epoch_time(bound).is_none())
+    };
+    let ranges = minimums.as_primitive::<Int64Type>().iter().zip(maximums.as_primitive::<Int64Type>());
+    Ok(ranges
+        .map(|(minimum, maximum)| minimum.zip(maximum).is_some_and(|bounds| is_time_of_day(bounds.into())))
+        .collect())
 }
 
 /// Returns one number for all values of `column` in a day. A directory may have an hour after its date: `dt=2026010509`.
@@ -334,7 +357,8 @@ impl<'a> DayRule<'a> {
 impl<'a> OverlapRule<'a> {
     fn for_alternatives(days: &DayColumns<'a>, alternative_columns: Vec<&'a TableColumn>) -> Self {
         let (fallback_columns, is_declared) = (days.list_fallback_columns(), days.is_declared);
-        Self { alternative_columns, fallback_columns, is_declared, ..Self::default() }
+        let time_of_day_columns = days.time_of_day_columns.clone();
+        Self { alternative_columns, fallback_columns, time_of_day_columns, is_declared, ..Self::default() }
     }
 
     /// For files that may have the same rows. Any timestamp may be the time of a delivery, which the next delivery of the
@@ -345,14 +369,14 @@ impl<'a> OverlapRule<'a> {
             column.partitions_table(order)
                 || is_date_or_timestamp(&column.data_type) && column.is_named_in(&order.sort_columns)
         };
-        let mut required_columns = columns.iter().filter(is_required).collect_vec();
+        let required_columns = columns.iter().filter(is_required).collect_vec();
         if candidates.iter().any(is_required) || days.has_calendar_directories {
             return Self { required_columns, ..Self::default() };
-        } else if required_columns.is_empty() && !days.is_declared && !candidates.iter().any(|day| day.has_days(order))
-        {
-            required_columns.extend(columns.iter().filter(|column| column.is_leading_sort_column(order)));
         }
-        Self { required_columns, ..Self::for_alternatives(days, candidates.clone()) }
+        let may_lack_days =
+            required_columns.is_empty() && !days.is_declared && !candidates.iter().any(|day| day.has_days(order));
+        let sort_column = columns.iter().find(|column| may_lack_days && column.is_leading_sort_column(order));
+        Self { required_columns, sort_column, ..Self::for_alternatives(days, candidates.clone()) }
     }
 
     /// For files that may have the same rows although [`DayColumns::delivery_columns`] separate them. Returns `None` unless
@@ -431,7 +455,14 @@ impl<'a> OverlapRule<'a> {
         };
         // A column that is only named like a day may be `load_date`, so it relates files and separates none.
         let can_separate = is_declared || column.is_partition || !column.may_have_encoded_days();
-        let is_evidence = |index: usize, overlaps: bool| has_values(index) && (overlaps || can_separate);
+        // So does one that has a time of day in any remembered file, or in the compared one.
+        let has_times_of_day = match needs_epoch_times {
+            true if self.time_of_day_columns.contains(&column) => vec![true; file_count],
+            true => find_time_of_day_ranges(&statistics.minimums, &statistics.maximums)?,
+            false => vec![false; file_count],
+        };
+        let is_evidence =
+            |index: usize, overlaps: bool| has_values(index) && (overlaps || can_separate && !has_times_of_day[index]);
         Ok(overlaps
             .into_iter()
             .enumerate()
@@ -441,13 +472,16 @@ impl<'a> OverlapRule<'a> {
 
     /// Returns the indices of those `files` that overlap `ranges`.
     fn compare_ranges(&self, ranges: &[ColumnRange], files: &ComparedFiles<'_>) -> Result<Vec<usize>> {
-        let find_both =
-            |&column: &&'a TableColumn| Some((column, find_range(ranges, column)?, files.find_statistics(column)?));
+        let remove_disjoint_files = |indices: &mut Vec<usize>, column: &TableColumn| {
+            if let (Some(range), Some(statistics)) = (find_range(ranges, column), files.find_statistics(column)) {
+                let is_disjoint = range.find_disjoint_containers(column, statistics, self.compares_dates)?;
+                indices
+                    .retain(|&index| !is_disjoint[index] || range.may_have_nulls && may_have_nulls(statistics, index));
+            }
+            Result::<()>::Ok(())
+        };
         let mut indices = (0..files.keys.len()).collect_vec();
-        for (column, range, statistics) in self.required_columns.iter().filter_map(find_both) {
-            let is_disjoint = range.find_disjoint_containers(column, statistics, self.compares_dates)?;
-            indices.retain(|&index| !is_disjoint[index] || range.may_have_nulls && may_have_nulls(statistics, index));
-        }
+        self.required_columns.iter().try_for_each(|column| remove_disjoint_files(&mut indices, column))?;
         // Each is `None` until a column has values on both sides.
         let mut has_overlap = vec![None; files.keys.len()];
         for (columns, is_declared) in [(&self.alternative_columns, self.is_declared), (&self.fallback_columns, false)] {
@@ -459,7 +493,13 @@ impl<'a> OverlapRule<'a> {
                 }
             }
         }
-        indices.retain(|&index| has_overlap[index].unwrap_or(!self.is_unknown_disjoint));
+        let (mut undecided_indices, mut indices): (Vec<_>, Vec<_>) =
+            indices.into_iter().partition(|&index| has_overlap[index].is_none());
+        indices.retain(|&index| has_overlap[index] == Some(true));
+        if !self.is_unknown_disjoint {
+            self.sort_column.map_or(Ok(()), |column| remove_disjoint_files(&mut undecided_indices, column))?;
+            indices.append(&mut undecided_indices);
+        }
         Ok(indices)
     }
 

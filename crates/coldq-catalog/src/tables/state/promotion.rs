@@ -26,6 +26,12 @@ pub enum PartSelection {
     All,
 }
 
+impl PartSelection {
+    pub(crate) fn names_column(&self, column: &TableColumn) -> bool {
+        matches!(self, Self::Partitions(partitions) if partitions.iter().any(|(name, _)| name.eq_ignore_ascii_case(&column.name)))
+    }
+}
+
 /// Replaces timestamps by the numbers of their UTC dates.
 pub(super) fn convert_to_partition_values(values: &ArrayRef) -> Result<ArrayRef> {
     let DataType::Timestamp(unit, _) = values.data_type() else { return Ok(Arc::clone(values)) };
@@ -46,15 +52,21 @@ impl ColumnStatistics {
     }
 }
 
+impl TableColumn {
+    /// Returns the value of `--partition NAME=text`.
+    pub(super) fn parse_partition_value(&self, text: &str) -> Result<ArrayRef> {
+        let column = Self { is_partition: true, ..self.clone() };
+        convert_to_partition_values(&column.parse_constant(&format_directory(&self.name, Some(text.as_bytes())))?)
+    }
+}
+
 impl FileStatistics {
     /// Returns the keys of the files that may have the value `text` in column `name`.
-    fn find_partition_files(&self, name: &str, text: &str) -> Result<HashSet<&str>> {
+    pub(super) fn find_partition_files(&self, name: &str, text: &str) -> Result<HashSet<&str>> {
         let create_error = || CatalogError::PartitionNotFound(format!("{name}={text}"));
         let found = self.columns.iter().find_position(|column| column.name.eq_ignore_ascii_case(name));
         let (column_index, column) = found.ok_or_else(create_error)?;
-        let column = TableColumn { is_partition: true, ..column.clone() };
-        let value = column.parse_constant(&format_directory(&column.name, Some(text.as_bytes())));
-        let value = convert_to_partition_values(&value.map_err(|_| create_error())?)?;
+        let value = column.parse_partition_value(text).map_err(|_| create_error())?;
         let (is_null, value) = (value.is_null(0), Scalar::new(value));
         let statistics = &self.containers.columns[column_index];
         let (minimums, maximums) = statistics.compute_partition_bounds()?;
@@ -70,18 +82,16 @@ impl FileStatistics {
             }
         };
         let files = self.indices.iter().filter(|(_, index)| may_have_value(**index as usize));
-        let keys: HashSet<&str> = files.map(|(key, _)| key.as_str()).collect();
-        if keys.is_empty() { Err(create_error()) } else { Ok(keys) }
+        Ok(files.map(|(key, _)| key.as_str()).collect())
     }
 }
 
 impl TableState {
     /// Returns the indices of the columns whose statistics a promotion of `selection` needs.
     pub(crate) fn list_promotion_columns(&self, selection: &PartSelection, day_column: Option<&str>) -> Vec<usize> {
-        let partitions = if let PartSelection::Partitions(partitions) = selection { &partitions[..] } else { &[] };
         let is_needed = |column: &TableColumn| {
             self.parts.iter().any(|part| column.has_remembered_range(&part.order, day_column))
-                || partitions.iter().any(|(name, _)| name.eq_ignore_ascii_case(&column.name))
+                || selection.names_column(column)
         };
         self.columns.iter().positions(is_needed).collect()
     }
@@ -100,8 +110,11 @@ impl TableState {
                 return Ok(self.parts.iter().positions(|part| !iterate_keys(&part.sources).all(is_readable)).collect());
             }
             PartSelection::Partitions(partitions) => {
-                let keys = partitions.iter().map(|(name, text)| statistics.find_partition_files(name, text));
-                keys.flatten_ok().try_collect()?
+                let find_files = |(name, text): &(String, String)| match statistics.find_partition_files(name, text)? {
+                    keys if keys.is_empty() => Err(CatalogError::PartitionNotFound(format!("{name}={text}"))),
+                    keys => Ok(keys),
+                };
+                partitions.iter().map(find_files).flatten_ok().try_collect()?
             }
             PartSelection::All => statistics.indices.keys().map(String::as_str).collect(),
         };

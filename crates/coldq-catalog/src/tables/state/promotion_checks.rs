@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use arrow::array::Array;
 use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use itertools::Itertools;
 
 use super::day_columns::DayColumns;
 use super::named_files::NamedFiles;
 use super::overlap::{ComparedFiles, DayRule, OverlapRule};
+use super::promotion::convert_to_partition_values;
 use super::{FileStatistics, PartSelection, TableState, iterate_keys};
 use crate::listing::key_matcher::{KeyMatcher, has_parquet_extension};
+use crate::tables::table::find_column;
 use crate::{CatalogError, DataFile, IndexedFile, Result, TableOrder, TableSettings};
 
 fn get_directory(key: &str) -> &str {
@@ -106,6 +109,22 @@ impl TableState {
         Err(CatalogError::RepeatedDeliveries(repeated_keys.into_iter().sorted().map(str::to_owned).collect()))
     }
 
+    /// Returns the `objects` of `url` that no refresh has added or retired. Those without an extension may be no Parquet files.
+    fn iterate_unseen_objects<'a>(
+        &self,
+        url: &ObjectLocation,
+        objects: &'a HashMap<String, ObjectSummary>,
+    ) -> impl Iterator<Item = &'a ObjectSummary> {
+        let retired_files = self.iterate_remembered_files().filter(|file| file.is_retired);
+        let versions =
+            self.iterate_listed_files().map(DataFile::get_version).chain(retired_files.map(|file| file.get_version()));
+        let matcher = KeyMatcher::new(url, versions.clone().next().map(|(key, _)| key));
+        let known_versions: HashSet<_> = versions.collect();
+        objects.values().filter(move |ObjectSummary { key, etag, .. }| {
+            matcher.is_candidate(key) && !known_versions.contains(&(key, etag))
+        })
+    }
+
     /// Returns the `objects` of `url` that no refresh has seen, and that have the ETag of one of `deleted_sources`, or
     /// may be of its day by their directories.
     pub(crate) fn list_related_new_objects<'a>(
@@ -116,14 +135,8 @@ impl TableState {
         settings: &TableSettings,
     ) -> Result<Vec<&'a ObjectSummary>> {
         let sources = deleted_sources.values().flatten().copied().collect_vec();
-        let matcher = KeyMatcher::new(url, sources.first().map(|file| file.key.as_str()));
-        let retired_files = self.iterate_remembered_files().filter(|file| file.is_retired);
-        let known_versions: HashSet<_> = (retired_files.map(|file| file.get_version()))
-            .chain(self.iterate_listed_files().map(DataFile::get_version))
-            .collect();
-        let new_objects = objects.values().filter(|ObjectSummary { key, etag, .. }| {
-            matcher.is_candidate(key) && has_parquet_extension(key) && !known_versions.contains(&(key, etag))
-        });
+        let new_objects = self.iterate_unseen_objects(url, objects).filter(|object| has_parquet_extension(&object.key));
+        let new_objects = new_objects.collect_vec().into_iter();
         let mut related_keys = list_related_keys(&sources, new_objects.clone());
         let new_files = ComparedFiles { keys: new_objects.map(|object| &*object.key).collect(), ..Default::default() };
         let orders = deleted_sources.keys().map(|&index| &self.parts[index].order);
@@ -171,13 +184,70 @@ impl TableState {
         Ok(replacements)
     }
 
-    /// Fails if a file of the parts at `part_indices` is unreadable, or if the user selected them and a directory of their
-    /// sources has a file that no refresh has seen. Returns the keys of the files that may repeat a missing source's rows.
-    /// `objects` has the written objects and those of the table's `url`.
-    pub(crate) fn check_promotion(
+    fn list_source_directories(&self, part_indices: &[usize]) -> HashSet<&str> {
+        part_indices.iter().flat_map(|&index| iterate_keys(&self.parts[index].sources)).map(get_directory).collect()
+    }
+
+    /// Returns the `objects` of `url` that no refresh has seen, and that are beside a source of the parts at `part_indices`,
+    /// or whose directories do not exclude them from `selection`.
+    pub(crate) fn list_unseen_candidates<'a>(
         &self,
         url: &ObjectLocation,
         selection: &PartSelection,
+        part_indices: &[usize],
+        objects: &'a HashMap<String, ObjectSummary>,
+    ) -> Vec<&'a ObjectSummary> {
+        let is_excluded = |key: &str, (name, text): &(String, String)| {
+            let column = find_column(&self.columns, name)?;
+            let value = convert_to_partition_values(&column.parse_constant(key).ok()?).ok()?;
+            Some(value.is_valid(0) && *value != *column.parse_partition_value(text).ok()?)
+        };
+        let directories = self.list_source_directories(part_indices);
+        let is_candidate = |ObjectSummary { key, .. }: &&ObjectSummary| match selection {
+            // The remedy for a refused refresh must not need a refresh.
+            PartSelection::UnreadableSources => false,
+            PartSelection::Partitions(partitions) => {
+                directories.contains(get_directory(key))
+                    || partitions.iter().any(|partition| is_excluded(key, partition) != Some(true))
+            }
+            PartSelection::All => true,
+        };
+        self.iterate_unseen_objects(url, objects).filter(is_candidate).collect()
+    }
+
+    /// Fails if the user may delete one of `candidates`, the result of [`Self::list_unseen_candidates`], after the promotion.
+    /// `statistics` describes those that are readable Parquet files with rows.
+    pub(crate) fn check_unseen_files(
+        &self,
+        selection: &PartSelection,
+        part_indices: &[usize],
+        candidates: &[&ObjectSummary],
+        statistics: &FileStatistics,
+    ) -> Result<()> {
+        let selected_keys: HashSet<&str> = match selection {
+            PartSelection::Partitions(partitions) => {
+                let keys = partitions.iter().map(|(name, text)| statistics.find_partition_files(name, text));
+                keys.flatten_ok().try_collect()?
+            }
+            _ => statistics.indices.keys().map(String::as_str).collect(),
+        };
+        let directories = self.list_source_directories(part_indices);
+        let listed_keys: HashSet<_> = self.iterate_listed_files().map(|file| &file.key).collect();
+        let is_affected = |ObjectSummary { key, storage_class, .. }: &&&ObjectSummary| {
+            let is_parquet =
+                has_parquet_extension(key) || listed_keys.contains(key) || statistics.indices.contains_key(key);
+            selected_keys.contains(key.as_str())
+                || is_parquet && (directories.contains(get_directory(key)) || *storage_class == StorageClass::Archived)
+        };
+        let keys = candidates.iter().filter(is_affected).map(|object| object.key.clone()).sorted().collect_vec();
+        if keys.is_empty() { Ok(()) } else { Err(CatalogError::UnlistedFiles(keys)) }
+    }
+
+    /// Fails if a file of the parts at `part_indices` is unreadable. Returns the keys of the files that may repeat a missing
+    /// source's rows. `objects` has the written objects and those of the table's `url`.
+    pub(crate) fn check_promotion(
+        &self,
+        url: &ObjectLocation,
         part_indices: &[usize],
         objects: &HashMap<String, ObjectSummary>,
     ) -> Result<Vec<String>> {
@@ -198,17 +268,6 @@ impl TableState {
             (etags.contains_key(key) || matcher.is_candidate(key) && has_parquet_extension(key))
                 && !retired_files.contains(&(key, etag))
         });
-        // The remedy for a refused refresh must not need a refresh.
-        if !matches!(selection, PartSelection::UnreadableSources) {
-            let directories: HashSet<_> = sources.iter().map(|file| get_directory(&file.key)).collect();
-            let new_files = files.clone().filter(|ObjectSummary { key, etag, .. }| {
-                etags.get(key) != Some(&etag) && directories.contains(get_directory(key))
-            });
-            let new_keys = new_files.map(|object| object.key.clone()).sorted().collect_vec();
-            if !new_keys.is_empty() {
-                return Err(CatalogError::UnlistedFiles(new_keys));
-            }
-        }
         sources.retain(|file| objects.get(&file.key).is_none_or(|object| object.etag != file.etag));
         Ok(list_related_keys(&sources, files))
     }
