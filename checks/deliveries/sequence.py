@@ -81,9 +81,13 @@ class Sequence:
     def supersede_file(self) -> None:
         """The wrong file stays in its directory, so the operator deletes the day first."""
         file = self.choose_files()[0]
+        correction = self.vendor.rename_file(self.vendor.correct_file(file))
+        # The operator would accept nothing, so no refresh would ask about the day's other files.
+        if not self.vendor.list_true_rows([correction]):
+            return
         self.operator.delete_day(file.day)
         self.vendor.invalidate_file(file)
-        self.deliver_again([self.vendor.rename_file(self.vendor.correct_file(file))])
+        self.deliver_again([correction])
 
     def reissue_with_other_times(self) -> None:
         """The operator promotes the outdated file by mistake, and undoes that."""
