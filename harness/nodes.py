@@ -4,7 +4,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -70,12 +70,16 @@ def list_block_paths(node: Node) -> list[Path]:
     return sorted(Path(node["data_directory"]).glob("blocks/*/*"))
 
 
+def delay_system_calls(node: Node, system_calls: str, delay_ms: int) -> AbstractContextManager[None]:
+    return inject_system_call_fault(node, system_calls, f"delay_enter={delay_ms}ms")
+
+
 @contextmanager
-def delay_system_calls(node: Node, system_calls: str, delay_ms: int) -> Iterator[None]:
-    """Delays each of the comma-separated `system_calls` of `node` until the block ends."""
+def inject_system_call_fault(node: Node, system_calls: str, fault: str) -> Iterator[None]:
+    """Applies strace's `fault` to each of the comma-separated `system_calls` of `node` until the block ends."""
     command = [require_program("strace"), "-f", "-qq", "-o", os.devnull, "-e", f"trace={system_calls}"]
     command += ["-p", str(node["pid"])]
-    with subprocess.Popen([*command, "-e", f"inject={system_calls}:delay_enter={delay_ms}ms"]) as tracer:
+    with subprocess.Popen([*command, "-e", f"inject={system_calls}:{fault}"]) as tracer:
         try:
             status_path = Path(f"/proc/{node['pid']}/status")
             wait_until(

@@ -140,6 +140,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Erasure coding](store-erasure-coding.md)
 - [Recoding blocks that were written during an outage](store-recoding.md)
 - [Old and damaged disks](store-integrity.md)
+- [Full disks](store-full-disks.md)
 - [Telling index histories apart](store-index-histories.md)
 - [Machines that partly fail](store-partial-failures.md)
 - [One vCPU per worker: a quota, not affinity](worker-cpu-limit.md)

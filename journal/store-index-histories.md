@@ -52,7 +52,7 @@ Drafts that were wrong, found by working through cases before any ran:
 - Forks in which both branches ran only on builds with consecutive terms can have equal log IDs.
 - One history can look like two. A leader of term 2 has uncommitted entries. A leader of term 3 crashes before it replicates its first entry. The first is elected again,
   and crashes after it has sent only its old entries. Two replicas then hold entries that the third may replace. If the third directory is from a fork, and replaced that of a leader
-  that had confirmed those entries, the terms are the same. So the restarted replicas wait. The model missed this, because it replicates whole logs; no run has shown it.
+  that had confirmed those entries, the terms are the same. So the restarted replicas wait. The model missed this, because it replicates whole logs. [The entries tell them apart](bugs/one-index-history-looked-like-two.md).
 
 ## Evidence
 

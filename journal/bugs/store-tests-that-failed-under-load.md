@@ -29,3 +29,10 @@ status showed no unready node, and the test injected the next fault 0.5 s after 
 `nodes_with_old_copies_of_their_disks_lose_nothing` once timed out waiting for exactly 64 files. A write that is 0.75 s late is hedged, and its gateway deletes the third copy 5 s later. The test
 killed that gateway at once, which leaves the copy to a sweep, as documented. The failed run did not record its files, but pausing one node for 1.1 s during the writes gave the same hang, with 66 files.
 The test now waits for those deletions before each kill, as its neighbor did already, and passes with that pause.
+
+## A partial bucket that did not exist
+
+`partial_bucket_is_completed_while_the_first_store_node_has_no_index` timed out once, at a load of 300 on 28 cores, while leaders changed every few seconds. It lets one `CreateBucket` command pass.
+The likely cause is that a deposed leader refused that one, so that no record existed to be completed. The test now repeats its setup until the status shows a record.
+
+Two other tests failed in that run after the thread of their proxies had stalled for 17 and 23 s. They are unchanged.

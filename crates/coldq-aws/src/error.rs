@@ -47,6 +47,20 @@ impl CloudError {
         &*self.code == "AccessDenied"
     }
 
+    /// Returns true for 507, which only S3-compatible stores send. The write had no effect.
+    pub fn is_store_full(&self) -> bool {
+        self.status_code == Some(507)
+    }
+
+    /// Makes a 507 final after its retries, so that the query fails and frees its scratch instead of repeating its tasks.
+    pub fn reject_if_store_full(mut self) -> Self {
+        if self.is_store_full() && self.kind != CloudErrorKind::Rejected {
+            self.kind = CloudErrorKind::Rejected;
+            self.message += "; run `coldq gc`, delete data or add disk space";
+        }
+        self
+    }
+
     /// Prefixes the message with the operation and its target.
     pub(crate) fn add_context(self, operation: &str, target: impl std::fmt::Display) -> Self {
         Self { message: format!("{operation} {target}: {}", self.message), ..self }

@@ -106,7 +106,7 @@ impl Retrier {
             if attempt_count > 1 && Instant::now() + delay > deadline {
                 let elapsed = first_attempt_time.elapsed();
                 let message = format!("{error} ({attempt_count} attempts in {elapsed:.1?})");
-                return Err(CloudError { message, ..error });
+                return Err(CloudError { message, ..error }.reject_if_store_full());
             }
             sleep(delay).await;
         }

@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Outlasts the deletion of an ended query's scratch. The query then fails, which frees its own.
+const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// Every request has a timeout for a stall, but not for a response that trickles. A download must end within this time,
 /// which outlasts the store client's retries, plus that of its bytes at `MIN_DOWNLOAD_BYTES_PER_SECOND`.
@@ -203,6 +205,11 @@ impl Platform {
                 self.response_count.fetch_add(1, Ordering::Relaxed);
             }
             match result {
+                Err(error)
+                    if error.is_store_full() && started_at.elapsed() >= FULL_STORE_TIMEOUT.min(self.retry_timeout) =>
+                {
+                    return Err(error.reject_if_store_full());
+                }
                 Err(error) if error.is_retryable() && started_at.elapsed() < self.retry_timeout => {
                     tracing::debug!(%error, failure_count, "repeating a request");
                     sleep(self.compute_retry_delay(failure_count)).await;

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, ensure};
 use coldq_profile::{sync_parent_directory, write_file_atomically};
@@ -24,7 +25,9 @@ struct DirectoryRecord<I> {
 
 pub struct DataDirectory {
     pub path: PathBuf,
-    min_free_bytes: u64,
+    pub min_free_bytes: u64,
+    /// The size of the files that are being written.
+    claimed_bytes: AtomicU64,
     _lock: File,
 }
 
@@ -52,14 +55,31 @@ impl DataDirectory {
         if record.format_version < FORMAT_VERSION {
             write_file_atomically(&record_path, &current_record)?;
         }
-        Ok(Self { path: path.to_owned(), min_free_bytes, _lock: lock })
+        Ok(Self { path: path.to_owned(), min_free_bytes, claimed_bytes: 0.into(), _lock: lock })
     }
 
-    pub fn check_free_space(&self) -> StoreResult<()> {
-        let statistics = nix::sys::statvfs::statvfs(&self.path).map_err(io::Error::from)?;
-        let free_bytes = statistics.blocks_available() * statistics.fragment_size();
-        if free_bytes < self.min_free_bytes { Err(StoreError::DiskFull) } else { Ok(()) }
+    pub fn read_free_bytes(&self) -> io::Result<u64> {
+        let statistics = nix::sys::statvfs::statvfs(&self.path)?;
+        Ok(statistics.blocks_available() * statistics.fragment_size())
     }
+
+    /// Runs `write`, unless its `byte_count` and those of the running writes would leave less than `min_free_bytes`.
+    pub fn write_within_reserve(&self, byte_count: u64, write: impl FnOnce() -> StoreResult<()>) -> StoreResult<()> {
+        let claimed_bytes = self.claimed_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        let result = match self.read_free_bytes() {
+            Ok(free_bytes) if free_bytes.saturating_sub(claimed_bytes) < self.min_free_bytes => {
+                Err(StoreError::DiskFull)
+            }
+            Ok(_) => write(),
+            Err(error) => Err(error.into()),
+        };
+        self.claimed_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        result
+    }
+}
+
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Creates `path` and its ancestors durably.

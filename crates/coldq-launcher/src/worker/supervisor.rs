@@ -27,6 +27,10 @@ const SHORT_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 /// Memory and files grow only while a process runs, so they are measured after this much CPU time.
 const MEMORY_CHECK_CPU_TIME: Duration = Duration::from_millis(5);
 const DISK_CHECK_CPU_TIME: Duration = Duration::from_millis(100);
+/// Below this, a worker may have only `FULL_DISK_LIMIT_BYTES` of temporary files. The store may share the disk, and needs
+/// a part of its reserve of 256 MiB for the outcome of a query that fails.
+const MIN_FREE_DISK_BYTES: u64 = 192 << 20;
+const FULL_DISK_LIMIT_BYTES: u64 = 8 << 20;
 
 /// The origin of the sampling grid. Sampling all workers at the same instants saves wake-ups.
 static SAMPLE_EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -49,6 +53,7 @@ pub(super) struct Supervisor<'a> {
     resume_time: Option<Instant>,
     next_memory_check_cpu_time: Duration,
     next_disk_check_cpu_time: Duration,
+    has_filled_disk: bool,
 }
 
 impl<'a> Supervisor<'a> {
@@ -98,6 +103,7 @@ impl<'a> Supervisor<'a> {
             resume_time: None,
             next_memory_check_cpu_time: MEMORY_CHECK_CPU_TIME,
             next_disk_check_cpu_time: DISK_CHECK_CPU_TIME,
+            has_filled_disk: false,
         }
     }
 
@@ -224,8 +230,10 @@ impl<'a> Supervisor<'a> {
         if cpu_time >= self.next_disk_check_cpu_time {
             self.next_disk_check_cpu_time = cpu_time + DISK_CHECK_CPU_TIME;
             let limit_bytes = self.context.profile.launcher.worker.temporary_disk_mb << 20;
-            if usage::measure_temporary_disk_bytes(self.runtime.process.pid, self.directory, limit_bytes) > limit_bytes
-            {
+            let used_bytes = usage::measure_temporary_disk_bytes(self.runtime.process.pid, self.directory, limit_bytes);
+            self.has_filled_disk = used_bytes > FULL_DISK_LIMIT_BYTES
+                && usage::read_free_disk_bytes(self.directory).is_some_and(|bytes| bytes < MIN_FREE_DISK_BYTES);
+            if used_bytes > limit_bytes || self.has_filled_disk {
                 return Err(ExitCause::TemporaryDiskLimit);
             }
         }
@@ -275,6 +283,10 @@ impl<'a> Supervisor<'a> {
             ExitCause::MemoryLimit => {
                 ("Runtime.OutOfMemory", format!("Runtime exceeded its memory limit of {} MB", limits.memory_mb))
             }
+            ExitCause::TemporaryDiskLimit if self.has_filled_disk => (
+                "Runtime.ExitError",
+                format!("Temporary files left less than {} MiB of the machine's disk free", MIN_FREE_DISK_BYTES >> 20),
+            ),
             ExitCause::TemporaryDiskLimit => (
                 "Runtime.ExitError",
                 format!("Runtime exceeded its temporary disk limit of {} MB", limits.temporary_disk_mb),

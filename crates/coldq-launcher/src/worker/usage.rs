@@ -43,6 +43,12 @@ pub(super) fn measure_temporary_disk_bytes(pid: Pid, directory: &Path, limit_byt
     bytes_by_inode.values().sum()
 }
 
+/// Returns the free space of the file system that holds `directory`.
+pub(super) fn read_free_disk_bytes(directory: &Path) -> Option<u64> {
+    let statistics = nix::sys::statvfs::statvfs(directory).ok()?;
+    Some(statistics.blocks_available() * statistics.fragment_size())
+}
+
 fn read_written_bytes(pid: Pid) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
     text.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()

@@ -1,7 +1,8 @@
 //! Removes what crashed processes left behind, and the results that a user gives up.
 //!
 //! Garbage collection is safe while queries run: it deletes an object only if its query has an outcome that does not
-//! name it, or never got a record. Ages are measured by the store's clock.
+//! name it, or never got a record. If the store is too full for an outcome, scratch is also deleted after the deadline,
+//! at which all workers stop. Ages are measured by the store's clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use coldq_aws::{ObjectLocation, ObjectSummary, is_age_plausible};
 use coldq_protocol::{FailureKind, QueryFailure, QueryId, QueryRecord, encode_record};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 
 use super::{QueryClient, StoredQuery};
 use crate::RuntimeError;
@@ -22,6 +24,8 @@ pub(super) const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 const UNRECORDED_QUERY_TIMEOUT: Duration = Duration::from_secs(3600);
 /// S3 refuses the requests of a client whose clock is further off.
 const MAX_CLOCK_ERROR_MS: u64 = 15 * 60_000;
+/// A store may need this long to free the space of deleted objects.
+const SPACE_RELEASE_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Clone, Default)]
 pub struct GarbageReport {
@@ -51,19 +55,29 @@ pub(super) fn separate_read_error<T>(result: Result<T, RuntimeError>) -> Result<
     }
 }
 
+fn is_store_full<T>(result: &Result<T, RuntimeError>) -> bool {
+    matches!(result, Err(RuntimeError::Cloud(error)) if error.is_store_full())
+}
+
 impl QueryClient {
     /// Commits overdue timeouts, and deletes the scratch and the unused result files of queries that have ended.
     pub async fn collect_garbage(&self) -> Result<GarbageReport, RuntimeError> {
         let mut report = GarbageReport::default();
         let (recorded_ids, mut ended_ids) = self.list_recorded_and_ended_ids().await?;
         let clock = self.platform.synchronize_clock();
-        let mut first_start_unix_ms = u64::MAX;
+        let (mut first_start_unix_ms, mut refused_timeout_ids) = (u64::MAX, Vec::new());
         for query_id in &recorded_ids - &ended_ids {
             let commit_timeout = async {
                 let stored = self.read_stored_query(query_id).await?;
                 Ok((stored.record.started_unix_ms, self.commit_overdue_timeout(&stored).await?))
             };
-            match separate_read_error(commit_timeout.await)? {
+            let result = commit_timeout.await;
+            if is_store_full(&result) {
+                ended_ids.insert(query_id);
+                refused_timeout_ids.push(query_id);
+                continue;
+            }
+            match separate_read_error(result)? {
                 Ok((started_unix_ms, None)) => first_start_unix_ms = first_start_unix_ms.min(started_unix_ms),
                 Ok((_, Some(_))) => {
                     ended_ids.insert(query_id);
@@ -92,6 +106,15 @@ impl QueryClient {
         });
         report.add_deleted_objects(&try_join_all(deletions).await?.concat());
         self.delete_unused_result_files(&mut report).await?;
+        let retry_end_time = Instant::now() + SPACE_RELEASE_TIMEOUT;
+        for query_id in refused_timeout_ids {
+            let stored = self.read_stored_query(query_id).await?;
+            let mut result = self.commit_overdue_timeout(&stored).await;
+            while is_store_full(&result) && Instant::now() < retry_end_time {
+                result = self.commit_overdue_timeout(&stored).await;
+            }
+            report.timed_out_query_count += u64::from(result?.is_some());
+        }
         Ok(report)
     }
 

@@ -138,7 +138,10 @@ impl BlockDisk {
     }
 
     pub fn write_block(&self, id: BlockId, data: &[u8], mode: WriteMode) -> StoreResult<()> {
-        self.directory.check_free_space()?;
+        self.directory.write_within_reserve(data.len() as u64, || self.write_block_file(id, data, mode))
+    }
+
+    fn write_block_file(&self, id: BlockId, data: &[u8], mode: WriteMode) -> StoreResult<()> {
         let checksums: Vec<u8> = compute_checksums(id, data).flatten().collect();
         let path = self.get_block_path(id);
         let is_direct = mode != WriteMode::Cached && data.len() >= MIN_DIRECT_SIZE;

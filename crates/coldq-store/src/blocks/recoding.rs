@@ -67,6 +67,10 @@ impl BlockNode {
             healthy_nodes.retain(|&node| is_healthy(node));
             if healthy_nodes.len() >= count_files(narrow.located.block.size as usize) {
                 let result = self.recode_block(narrow, healthy_nodes).await;
+                // Each further block would leave an incomplete successor on the disks that still have space.
+                if matches!(result, Err(StoreError::DiskFull)) {
+                    return Err(StoreError::DiskFull);
+                }
                 first_result = first_result.and(result.map(|blocks| self.delete_blocks(blocks, deletion_delay)));
                 if self.health.is_network_busy() {
                     sleep(RECODING_DELAY).await;
@@ -98,7 +102,7 @@ impl BlockNode {
         };
         let planned = successor.clone();
         let shards = run_blocking(move || planned.encode_shards(&data)).await?;
-        let mut positions = Vec::from_iter(0..shards.len());
+        let (mut positions, mut has_met_full_disk) = (Vec::from_iter(0..shards.len()), false);
         while !positions.is_empty() {
             let command = Command::PlaceSuccessor { block, nodes: successor.nodes.clone() };
             self.index.run_command(block.id.group, None, command).await?;
@@ -107,6 +111,8 @@ impl BlockNode {
             let results = join_all(positions.iter().map(write_file)).await;
             for (position, result) in std::mem::take(&mut positions).into_iter().zip(results) {
                 if let Err(error) = result {
+                    has_met_full_disk |= error == StoreError::DiskFull;
+                    let error = if has_met_full_disk { StoreError::DiskFull } else { error };
                     successor.nodes[position] = spare_nodes.pop().ok_or(error)?;
                     positions.push(position);
                 }
@@ -118,9 +124,19 @@ impl BlockNode {
     }
 
     async fn write_successor_file(&self, successor: &LocatedBlock, position: usize, data: Bytes) -> StoreResult<()> {
-        let (node, memory_bytes) = (successor.nodes[position], data.len());
-        let request = BlockRequest::Write { id: successor.get_shard(position).id, mode: WriteMode::Repair };
-        let reply = timeout(self.write_policy.timeout, self.call_peer(node, request, data, memory_bytes)).await;
+        let (node, file, memory_bytes) = (successor.nodes[position], successor.get_shard(position), data.len());
+        let write_file = async {
+            let request = BlockRequest::Write { id: file.id, mode: WriteMode::Repair };
+            match self.call_peer(node, request, data, memory_bytes).await {
+                // An earlier attempt may have written the file.
+                Err(StoreError::DiskFull) => self
+                    .call_peer(node, BlockRequest::Verify { file }, Bytes::new(), 0)
+                    .await
+                    .or(Err(StoreError::DiskFull)),
+                result => result,
+            }
+        };
+        let reply = timeout(self.write_policy.timeout, write_file).await;
         let message = || format!("store node {node} did not reply in {:?}", self.write_policy.timeout);
         reply.map_err(|_| StoreError::Unavailable(message()))?.map(drop)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldq_profile::Impairment;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -152,7 +153,12 @@ impl BlockNode {
         observations: &Mutex<WriteObservations>,
         has_too_many_files: impl Fn() -> bool,
     ) -> StoreResult<UncommittedBlock> {
-        let spare_nodes = Mutex::new(VecDeque::from(nodes.split_off(file_count)));
+        let mut spare_nodes = nodes.split_off(file_count);
+        if file_count > 1 + PARITY_SHARD_COUNT {
+            // A block with fewer shards is recoded later, which is better than a shard that some readers cannot reach.
+            spare_nodes.retain(|&node| self.health.get_impairment(node) != Some(Impairment::PartlyCutOff));
+        }
+        let spare_nodes = Mutex::new(VecDeque::from(spare_nodes));
         let planned = LocatedBlock { block: Block { id, size: data.len() as u32 }, nodes };
         let shards = if planned.get_data_shard_count() == 1 {
             vec![data; file_count]

@@ -33,8 +33,8 @@ impl EpochTimer {
     }
 
     /// Followers call this too, so that a change of the leader does not restart the timer.
-    pub fn observe_epoch(&mut self, replica: &Replica) -> anyhow::Result<()> {
-        let epoch = replica.state_machine.get_view().read_epochs()?.current;
+    pub async fn observe_epoch(&mut self, replica: &Replica) -> anyhow::Result<()> {
+        let epoch = replica.state_machine.get_view().await.read_epochs()?.current;
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.observation_time = Instant::now();
         }

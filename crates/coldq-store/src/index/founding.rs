@@ -92,6 +92,6 @@ impl Replica {
             }
         }
         // The rows are read last, so that they include the entries that were purged in the meantime.
-        self.state_machine.get_view().has_objects()
+        self.state_machine.get_view().await.has_objects()
     }
 }

@@ -47,6 +47,8 @@ pub struct History {
     /// entries that it purged.
     pub first_ids: Vec<LogId>,
     pub last_id: Option<LogId>,
+    /// The last entry that is not known to be the blank one with which a leader starts.
+    pub last_write_id: Option<LogId>,
     /// The last entry that the replica has applied, in this run or an earlier one.
     pub committed_id: Option<LogId>,
     pub voted_leader_id: Option<LeaderIdOf<RaftTypes>>,
@@ -68,6 +70,11 @@ impl History {
     /// Returns whether this log lacks `log_id`, and would win an election against a log that ends with it.
     fn would_replace_entry(&self, log_id: Option<LogId>) -> bool {
         self.last_id >= log_id && !self.contains_entry(log_id)
+    }
+
+    /// Returns whether this log would replace an entry that two `peers` hold.
+    pub fn would_replace_common_entry(&self, peers: &[&Self]) -> bool {
+        matches!(peers, [first, second] if self.would_replace_entry(first.find_last_common_id(second)))
     }
 
     fn find_last_common_id(&self, other: &Self) -> Option<LogId> {
@@ -104,6 +111,26 @@ pub fn has_conflict(histories: &[&History]) -> bool {
     histories.iter().enumerate().any(|(index, history)| {
         let common_ids = histories[..index].iter().map(|other| history.find_last_common_id(other));
         common_ids.chain([history.committed_id]).any(|id| histories.iter().any(|other| other.would_replace_entry(id)))
+    })
+}
+
+/// Returns the index of a replica that conflicts only by blank entries, as leaders that fail before their first commit leave
+/// them. Both others hold all its writes, so discarding it loses none, whichever history it is from. All replicas get
+/// the same result if they pass `histories` in the same order.
+pub fn find_replica_with_obsolete_blanks(histories: &[&History]) -> Option<usize> {
+    let list_peers = |index: usize| [&histories[..index], &histories[index + 1..]].concat();
+    let do_peers_contain = |index: usize, log_id| list_peers(index).iter().all(|peer| peer.contains_entry(log_id));
+    let minority =
+        (0..histories.len()).find(|&index| histories[index].would_replace_common_entry(&list_peers(index)))?;
+    // Two current replicas elect a leader, which ends the conflict.
+    if histories.iter().filter(|history| history.is_current).count() >= 2
+        || !do_peers_contain(minority, histories[minority].committed_id)
+    {
+        return None;
+    }
+    [minority].into_iter().chain(0..histories.len()).find(|&index| {
+        let History { last_write_id, committed_id, .. } = *histories[index];
+        do_peers_contain(index, last_write_id.max(committed_id)) && !has_conflict(&list_peers(index))
     })
 }
 

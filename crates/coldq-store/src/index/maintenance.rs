@@ -1,18 +1,18 @@
-//! A replica's background work: recovery, membership, leader placement, checkpoints, epochs and scrubs.
+//! A replica's background work: recovery, membership, leader placement, checkpoints, compaction, epochs and scrubs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, RaftMetrics};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::disk_space::SpaceLevel;
 use super::epochs::EpochTimer;
+use super::raft_log::RETAINED_SEGMENT_COUNT;
 use super::raft_network::STATUS_TIMEOUT;
 use super::replica::Replica;
 use super::{RaftId, RaftTypes, get_node_index};
-use crate::data_directory::run_blocking;
 use crate::node::NodeArgs;
 use crate::scrub::{SCRUB_PASS_INTERVAL, ScrubRate};
 
@@ -20,6 +20,10 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const LATE_SYNC_THRESHOLD: Duration = Duration::from_millis(150);
 const LEADER_TASK_TIMEOUT: Duration = Duration::from_secs(5);
+const RECLAMATION_INTERVAL: Duration = Duration::from_secs(2);
+/// Measurements and compactions take at most a fifth of the time.
+const RECLAMATION_IDLE_RATIO: u32 = 4;
+const MIN_COMPACTION_GAIN_BYTES: u64 = 4 << 20;
 
 /// Runs until the replica's storage fails.
 pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Result<()> {
@@ -31,7 +35,7 @@ pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Res
             if std::mem::replace(&mut was_leader, replica.raft.is_leader()) != was_leader {
                 tracing::info!(nodes = ?replica.nodes, is_leader = was_leader, "this node's role in a group changed");
             }
-            epoch_timer.observe_epoch(replica)?;
+            epoch_timer.observe_epoch(replica).await?;
             if was_leader {
                 let result = timeout(LEADER_TASK_TIMEOUT, run_leader_tasks(replica, &epoch_timer)).await;
                 if let Ok(Err(error)) = result {
@@ -40,14 +44,19 @@ pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Res
             }
         }
     };
-    tokio::select! {
+    let result = tokio::select! {
         result = lead_group => result,
         never = replica.monitor_leadership() => match never {},
         never = replica.complete_directory_rows() => match never {},
         result = replica.verify_returning_peers() => match result? {},
+        never = replica.pause_while_full() => match never {},
         result = maintain_storage(replica) => result,
+        result = reclaim_scarce_space(replica) => result,
         result = scrub_periodically(replica, args.scrub_mib_per_second) => result,
-    }
+    };
+    // Once Raft has stopped, its error is the cause of the others.
+    get_metrics(replica).running_state?;
+    result
 }
 
 async fn scrub_periodically(replica: &Replica, mib_per_second: u32) -> anyhow::Result<()> {
@@ -70,14 +79,11 @@ async fn maintain_storage(replica: &Replica) -> anyhow::Result<()> {
         let metrics = get_metrics(replica);
         metrics.running_state?;
         replica.rate_limiter.drop_idle_buckets();
-        let directory = replica.data_directory.clone();
-        replica
-            .is_disk_full
-            .store(run_blocking(move || directory.check_free_space()).await.is_err(), Ordering::Relaxed);
+        replica.drop_idle_snapshot_transfer();
         if replica.log.take_max_sync_duration() > LATE_SYNC_THRESHOLD {
             replica.network.slowness.lock().record_delay(None, Instant::now());
         }
-        let purge_index = replica.log.find_purge_index();
+        let purge_index = replica.log.find_purge_index(RETAINED_SEGMENT_COUNT);
         let blocks_purge = purge_index > metrics.snapshot.map(|log_id| log_id.index);
         if metrics.last_applied > metrics.snapshot && (blocks_purge || checkpoint_time.elapsed() > CHECKPOINT_INTERVAL)
         {
@@ -87,6 +93,40 @@ async fn maintain_storage(replica: &Replica) -> anyhow::Result<()> {
         if let Some(purge_index) = purge_index {
             replica.raft.trigger().purge_log(purge_index).await?;
         }
+    }
+}
+
+/// Frees the space of deleted rows and of the retained log, while the disk is nearly full.
+async fn reclaim_scarce_space(replica: &Replica) -> anyhow::Result<()> {
+    let (mut measured_log_id, mut purge_index) = (None, None);
+    // The unused bytes that the last compaction could not free.
+    let mut residual_bytes = 0;
+    loop {
+        sleep(RECLAMATION_INTERVAL).await;
+        // The index is from the previous iteration, so that only a follower that lags by seconds needs a snapshot.
+        let previous_purge_index = std::mem::replace(&mut purge_index, replica.log.find_purge_index(1));
+        if !replica.disk_space.is_scarce() {
+            continue;
+        }
+        if let Some(index) = previous_purge_index {
+            replica.raft.trigger().purge_log(index).await?;
+        }
+        let (state_machine, start_time) = (&replica.state_machine, Instant::now());
+        let applied_id = state_machine.get_last_applied_id();
+        if applied_id == measured_log_id {
+            continue;
+        }
+        let unused_bytes = state_machine.measure_unused_bytes().await?;
+        if unused_bytes < residual_bytes + MIN_COMPACTION_GAIN_BYTES {
+            (measured_log_id, residual_bytes) = (applied_id, residual_bytes.min(unused_bytes));
+        } else if state_machine.compact_file().await? {
+            // Rows that were deleted meanwhile would count as a residue.
+            let remaining_bytes = state_machine.measure_unused_bytes().await?;
+            let is_unchanged = state_machine.get_last_applied_id() == applied_id;
+            (measured_log_id, residual_bytes) = (applied_id, if is_unchanged { remaining_bytes } else { 0 });
+            tracing::info!(replica.group, unused_bytes, remaining_bytes, "compacted in {:.1?}", start_time.elapsed());
+        }
+        sleep(RECLAMATION_IDLE_RATIO * start_time.elapsed()).await;
     }
 }
 
@@ -138,14 +178,17 @@ async fn is_caught_up(replica: &Replica, follower: RaftId) -> bool {
 }
 
 /// Returns a follower that should lead instead. The group's first node is preferred, so that every node leads one
-/// group, and any node is preferred to a slow one.
+/// group. Any node is preferred to a slow one, and to one with a lower space level.
 async fn find_better_leader(replica: &Replica) -> Option<RaftId> {
-    for &node in if replica.is_slow() { &replica.nodes[..] } else { &replica.nodes[..1] } {
+    let (is_slow, space_level) = (replica.is_slow(), replica.disk_space.get_level());
+    let is_unfit = is_slow || space_level < SpaceLevel::Sufficient;
+    for &node in if is_unfit { &replica.nodes[..] } else { &replica.nodes[..1] } {
         if node != get_node_index(*replica.raft.node_id())
             && let Ok(status) = replica.network.fetch_status(node, STATUS_TIMEOUT).await
             && status.is_voting
             && !status.is_slow
             && status.unreachable_leader.is_none()
+            && (is_slow || (status.space_level, node == replica.nodes[0]) > (space_level, false))
             && is_caught_up(replica, status.raft_id).await
         {
             return Some(status.raft_id);

@@ -4,12 +4,14 @@
 //! the entry is applied. A read is answered from the leader's state while a quorum has recently confirmed its
 //! leadership.
 
+mod admission;
 mod bucket_fences;
 pub mod client;
 mod commands;
 mod damage;
 pub mod deadline;
 mod directory_rows;
+mod disk_space;
 mod epochs;
 mod founding;
 mod history;
@@ -29,6 +31,7 @@ mod relay;
 mod replica;
 mod replica_host;
 mod rows;
+mod snapshot_transfer;
 mod state_machine;
 #[cfg(test)]
 mod storage_tests;
@@ -47,6 +50,7 @@ use tokio::task::JoinSet;
 
 pub use self::bucket_fences::FENCE_RETENTION;
 use self::client::IndexClient;
+use self::disk_space::DiskSpace;
 use self::protocol::{IndexRequest, Operation, Proposal, WriteOutcome};
 use self::queries::{PlacementHints, answer_query};
 pub use self::replica::READ_LEASE;
@@ -92,7 +96,7 @@ impl Service for IndexService {
         let has_complete_directory_rows = replica.has_complete_directory_rows.load(Ordering::SeqCst);
         match request.operation {
             Operation::Read(query) => match replica.prepare_read(charge).await {
-                Ok(()) => answer_query(&replica, &self.hints, has_complete_directory_rows, query, reply),
+                Ok(view) => answer_query(&replica, &view, &self.hints, has_complete_directory_rows, query, reply),
                 Err(error) => reply.send::<()>(Err(error)),
             },
             Operation::Write(command, deadline) => reply.send(replica.propose_command(command, charge, deadline).await),
@@ -105,11 +109,12 @@ impl Service for IndexService {
 
 pub async fn serve_index(context: NodeContext, listener: TcpListener) -> anyhow::Result<()> {
     let context = Arc::new(context);
+    let disk_space = DiskSpace::start_measuring(context.directory.clone())?;
     let mut replicas = HashMap::new();
     let mut maintenance_tasks = JoinSet::new();
     for group in 0..context.topology.get_group_count() {
         if context.topology.get_replicas(group).contains(&context.identity.node_index) {
-            let host = ReplicaHost::open(&context, group).await.with_context(|| {
+            let host = ReplicaHost::open(&context, group, &disk_space).await.with_context(|| {
                 format!("cannot open index group {group} in `{}`", context.directory.path.display())
             })?;
             replicas.insert(group, host.clone());

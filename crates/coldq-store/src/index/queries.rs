@@ -23,6 +23,7 @@ use super::protocol::{
 };
 use super::replica::Replica;
 use super::rows::*;
+use super::state_machine::RowView;
 use crate::error::StoreError;
 use crate::health::{HealthAssessment, HealthReport};
 use crate::object::{Block, BlockId, ByteRange, Content, LocatedBlock, ObjectName, ObjectSummary, get_directory};
@@ -71,12 +72,12 @@ impl PlacementHints {
 /// `has_complete_directory_rows` must have been read before the replica confirmed its leadership.
 pub fn answer_query(
     replica: &Replica,
+    rows: &RowView,
     hints: &PlacementHints,
     has_complete_directory_rows: bool,
     query: Query,
     reply: Reply,
 ) {
-    let rows = &*replica.state_machine.get_view();
     let reply = QueryReply { reply, damage: &replica.damage };
     match query {
         Query::ConfirmLeader => reply.send_result(Ok(())),

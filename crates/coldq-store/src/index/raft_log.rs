@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use coldq_profile::sync_parent_directory;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
-use openraft::{LogState, RaftLogReader};
+use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,13 +28,14 @@ use tokio::sync::oneshot;
 
 use super::RaftTypes;
 use super::damage::DamageSignal;
+use super::disk_space::DiskSpace;
 use super::history::History;
 use crate::data_directory::{create_directory, open_file, run_blocking};
 use crate::scrub::ScrubRate;
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// A follower that lags by more segments gets a snapshot.
-const RETAINED_SEGMENT_COUNT: usize = 4;
+pub const RETAINED_SEGMENT_COUNT: usize = 4;
 const CACHE_BYTES: usize = 4 << 20;
 const MAX_READ_BYTES: usize = 2 << 20;
 const RECORD_HEADER_SIZE: usize = 8;
@@ -68,6 +69,7 @@ struct Slot {
     file: Arc<File>,
     offset: u64,
     size: u32,
+    is_blank: bool,
     /// Present at least until the record is in the file.
     entry: Option<Arc<Entry>>,
 }
@@ -112,7 +114,7 @@ struct Writer {
 }
 
 impl RaftLog {
-    pub fn open(directory: &Path, damage: DamageSignal) -> io::Result<Self> {
+    pub fn open(directory: &Path, damage: DamageSignal, disk_space: Arc<DiskSpace>) -> io::Result<Self> {
         create_directory(directory)?;
         let mut numbers: Vec<u64> = Vec::new();
         for entry in fs::read_dir(directory)? {
@@ -160,7 +162,7 @@ impl RaftLog {
         let (state, directory) = (log.state.clone(), log.directory.clone());
         let thread = std::thread::Builder::new()
             .name("raft-log".to_owned())
-            .spawn(move || write_records(&write_receiver, &state, &directory, &position_file))?;
+            .spawn(move || write_records(&write_receiver, &state, &directory, &position_file, &disk_space))?;
         *log.writer.lock() = Some(Writer { writes, thread });
         Ok(log)
     }
@@ -232,13 +234,14 @@ impl RaftLog {
             position = state.slots.partition_point(|slot| slot.log_id.leader_id <= log_id.leader_id);
         }
         let (last_id, voted_leader_id) = (state.get_last_log_id(), state.vote.map(|vote| vote.leader_id));
-        History { first_ids, last_id, voted_leader_id, ..History::default() }
+        let last_write_id = state.slots.iter().rfind(|slot| !slot.is_blank).map(|slot| slot.log_id).or(state.purged);
+        History { first_ids, last_id, last_write_id, voted_leader_id, ..History::default() }
     }
 
-    /// Returns the index up to which the log must be purged to drop the segments beyond the retained ones.
-    pub fn find_purge_index(&self) -> Option<u64> {
+    /// Returns the index up to which the log must be purged to drop the segments beyond `retained_count`.
+    pub fn find_purge_index(&self, retained_count: usize) -> Option<u64> {
         let state = self.state.lock();
-        state.segments.iter().rev().skip(RETAINED_SEGMENT_COUNT).map(|segment| segment.max_entry_index).max()
+        state.segments.iter().rev().skip(retained_count).map(|segment| segment.max_entry_index).max()
     }
 
     fn append_records(
@@ -369,6 +372,7 @@ impl State {
                     file,
                     offset,
                     size: size as u32,
+                    is_blank: matches!(entry.payload, EntryPayload::Blank),
                     entry: Some(entry),
                 });
                 self.cached_bytes += size;
@@ -431,18 +435,20 @@ fn write_records(
     state: &Mutex<State>,
     directory: &Path,
     position_file: &File,
+    disk_space: &DiskSpace,
 ) {
+    let write_bytes = |file: &File, bytes: &[u8], offset| disk_space.retry_write(|| file.write_all_at(bytes, offset));
     while let Ok(first_write) = receiver.recv() {
         let writes: Vec<PendingWrite> = std::iter::once(first_write).chain(receiver.try_iter()).collect();
         let start_time = *state.lock().write_start_time.insert(Instant::now());
         let result = writes.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)).try_for_each(|writes| {
-            writes.iter().try_for_each(|write| write.file.write_all_at(&write.bytes, write.offset))?;
+            writes.iter().try_for_each(|write| write_bytes(&write.file, &write.bytes, write.offset))?;
             writes[0].file.sync_data()?;
             if writes[0].offset == 0 { File::open(directory)?.sync_all() } else { Ok(()) }
         });
         let last_write = &writes[writes.len() - 1];
         let synced_position = (last_write.segment_number, last_write.offset + last_write.bytes.len() as u64);
-        let result = result.and_then(|()| position_file.write_all_at(&encode_record(&synced_position, Vec::new())?, 0));
+        let result = result.and_then(|()| write_bytes(position_file, &encode_record(&synced_position, Vec::new())?, 0));
         if let Err(error) = result {
             let create_error = || io::Error::new(error.kind(), error.to_string());
             writes.into_iter().for_each(|write| (write.on_durable)(Err(create_error())));

@@ -20,11 +20,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::disk_space::SpaceLevel;
 use super::history::History;
 use super::history_verification::UnverifiedPeers;
 use super::protocol::{IndexRequest, Operation};
 use super::rows::ReadRows;
-use super::state_machine::{RowView, SnapshotData, encode_snapshot_row};
+use super::snapshot_transfer::encode_snapshot_row;
+use super::state_machine::{RowView, SnapshotData};
 use super::{RaftId, RaftTypes, get_node_index};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
@@ -38,6 +40,8 @@ const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 const LATE_HEARTBEAT_THRESHOLD: Duration = Duration::from_millis(120);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(600);
+/// A follower that has not replied for this long is part of no quorum.
+const SPACE_LEVEL_LIFETIME: Duration = Duration::from_secs(1);
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -64,12 +68,21 @@ pub enum RaftRequest {
 
 #[derive(Serialize, Deserialize)]
 pub enum RaftMessage {
+    /// The reply also has the follower's [`SpaceLevel`].
     Append(AppendEntriesRequest<RaftTypes>),
     Vote(VoteRequest<RaftTypes>),
     PreVote(VoteRequest<RaftTypes>),
     TransferLeader(TransferLeaderRequest<RaftTypes>),
-    SnapshotChunk { transfer_id: u64, offset: u64, rows: Bytes },
-    InstallSnapshot { transfer_id: u64, vote: VoteOf<RaftTypes>, meta: SnapshotMetaOf<RaftTypes> },
+    SnapshotChunk {
+        transfer_id: u64,
+        offset: u64,
+        rows: Bytes,
+    },
+    InstallSnapshot {
+        transfer_id: u64,
+        vote: VoteOf<RaftTypes>,
+        meta: SnapshotMetaOf<RaftTypes>,
+    },
 }
 
 /// [`AppendError`] in a serializable form.
@@ -111,6 +124,7 @@ pub struct ReplicaStatus {
     /// The replica should not lead, because of its network or its disk.
     pub is_slow: bool,
     pub is_disk_stalled: bool,
+    pub space_level: SpaceLevel,
     /// The current leader, if the replica's pings to it fail.
     pub unreachable_leader: Option<RaftId>,
     pub time_ms: u64,
@@ -147,6 +161,8 @@ pub struct RaftNetwork {
     pub slowness: Arc<Mutex<SlownessTracker>>,
     /// No Raft message is sent before this time.
     pub silence_end_time: Arc<Mutex<Instant>>,
+    /// Each follower's last report, with its time.
+    peer_space_levels: Arc<Mutex<HashMap<NodeIndex, (SpaceLevel, Instant)>>>,
 }
 
 impl RaftNetwork {
@@ -165,7 +181,13 @@ impl RaftNetwork {
             obsolete_ids: Arc::default(),
             slowness,
             silence_end_time: Arc::new(Mutex::new(Instant::now())),
+            peer_space_levels: Arc::default(),
         }
+    }
+
+    pub fn list_peer_space_levels(&self) -> Vec<SpaceLevel> {
+        let reports = self.peer_space_levels.lock();
+        reports.values().filter(|(_, time)| time.elapsed() < SPACE_LEVEL_LIFETIME).map(|&(level, _)| level).collect()
     }
 
     pub async fn fetch_status(&self, node: NodeIndex, timeout: Duration) -> StoreResult<ReplicaStatus> {
@@ -270,6 +292,8 @@ impl ReplicaClient {
             self.deliver_message::<()>(RaftMessage::SnapshotChunk { transfer_id, offset, rows }).await?;
             (offset, next_key) = (offset + size, end_key);
         }
+        // A view prevents a compaction.
+        drop(view);
         // TCP notices that a connection has broken only while it has something to send.
         let ping_periodically = async {
             loop {
@@ -307,7 +331,15 @@ impl RaftNetworkV2<RaftTypes> for ReplicaClient {
         request: AppendEntriesRequest<RaftTypes>,
         _: RPCOption,
     ) -> RaftCallResult<AppendResult<RaftTypes>> {
-        let result: Result<_, AppendRefusal> = self.deliver_message(RaftMessage::Append(request)).await?;
+        let reply: Result<(Result<_, AppendRefusal>, _), _> = self.deliver_message(RaftMessage::Append(request)).await;
+        let (node, mut reports) = (get_node_index(self.target), self.network.peer_space_levels.lock());
+        let (result, level) = reply.inspect_err(|_| {
+            // A follower that has restarted may have less space, but one that was full must still count as such.
+            if reports.get(&node).is_some_and(|&(level, _)| level == SpaceLevel::Sufficient) {
+                reports.remove(&node);
+            }
+        })?;
+        reports.insert(node, (level, Instant::now()));
         Ok(result.map_err(AppendError::from))
     }
 
@@ -393,8 +425,9 @@ mod tests {
             }
         });
         let directory = tempfile::tempdir()?;
-        let snapshot =
-            StateMachine::open(&directory.path().join("state"), &DamageSignal::default())?.build_snapshot().await?;
+        let snapshot = StateMachine::open(&directory.path().join("state"), &DamageSignal::default(), Arc::default())?
+            .build_snapshot()
+            .await?;
         let client = ReplicaClient { network: RaftNetwork::new(&topology, 0, 0, Vec::new()), target: 0 };
 
         let result =

@@ -161,6 +161,11 @@ impl Replica {
         }
         let get_address = |&node: &NodeIndex| &*self.topology.get_addresses(Role::Index)[usize::from(node)];
         let (own_address, group) = (get_address(&get_node_index(*self.raft.node_id())), self.group);
+        if self.is_out_of_space() {
+            return Some(format!(
+                "index node {own_address} has a full disk, and waits for space to follow group {group}"
+            ));
+        }
         let has_lost_files = match &*self.recovery.borrow() {
             Recovery::AwaitingPeers(nodes) => {
                 let addresses = nodes.iter().map(get_address).collect::<Vec<_>>().join(" and ");

@@ -1,14 +1,13 @@
 //! One node's replica of an index group.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use coldq_profile::{get_unix_ms, write_file_atomically};
 use openraft::async_runtime::WatchReceiver;
@@ -24,6 +23,7 @@ use tokio::time::Instant;
 use super::bucket_fences::BucketFences;
 use super::damage::DamageSignal;
 use super::deadline::{Deadline, LeaderClock, LeaderTime};
+use super::disk_space::{DiskSpace, SpaceLevel};
 use super::epochs::fetch_upload_creation_time_ms;
 use super::history_verification::UnverifiedPeers;
 use super::proposals::ProposalQueue;
@@ -32,9 +32,10 @@ use super::raft_log::RaftLog;
 use super::raft_network::{AppendRefusal, RaftMessage, RaftNetwork, RaftRequest, ReplicaStatus, SNAPSHOT_TIMEOUT};
 use super::rate_limiter::RateLimiter;
 use super::recovery::Recovery;
-use super::state_machine::{SnapshotData, StateMachine, get_applied_id_path, read_noted_applied_id};
+use super::snapshot_transfer::ReceivedRows;
+use super::state_machine::{RowView, SnapshotData, StateMachine, get_applied_id_path, read_noted_applied_id};
 use super::{RaftId, RaftTypes, generate_raft_id, get_node_index};
-use crate::data_directory::{DataDirectory, create_directory, run_blocking};
+use crate::data_directory::{create_directory, run_blocking};
 use crate::error::{StoreError, StoreResult};
 use crate::health::MIN_SLOW_SCORE;
 use crate::node::NodeContext;
@@ -47,7 +48,21 @@ const ELECTION_TIMEOUT_MS: (u64, u64) = (350, 600);
 /// Half of the followers' lease, so reads stay correct even if clock rates differ by a factor of two.
 pub const READ_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.1 / 2);
 
+/// A snapshot that gets no further chunk for this long is dropped.
+const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A snapshot of up to this size is received even if the space is critical, because it may delete many rows.
+const SMALL_SNAPSHOT_BYTES: u64 = 8 << 20;
+/// Snapshots are refused for this long after one did not fit.
+const SNAPSHOT_REFUSAL_PERIOD: Duration = Duration::from_secs(10);
+
 pub const DISCARDED_EXTENSION: &str = "discarded";
+
+struct SnapshotTransfer {
+    id: u64,
+    next_offset: u64,
+    rows: ReceivedRows,
+    last_chunk_time: Instant,
+}
 
 pub struct Replica {
     pub raft: Raft<RaftTypes, StateMachine>,
@@ -69,26 +84,34 @@ pub struct Replica {
     proposals: ProposalQueue,
     bucket_fences: BucketFences,
     clock: LeaderClock,
-    pub data_directory: Arc<DataDirectory>,
-    pub is_disk_full: AtomicBool,
+    pub disk_space: Arc<DiskSpace>,
+    /// The replica takes no log entries. See [`Self::pause_while_full`].
+    pub is_paused: AtomicBool,
     /// See [`Self::complete_directory_rows`].
     pub has_complete_directory_rows: AtomicBool,
     /// The current leader, if this replica's pings to it fail.
     pub unreachable_leader: Mutex<Option<RaftId>>,
     directory: PathBuf,
     pub has_discarded_files: bool,
-    /// The ID and the file of the snapshot that is being received.
-    snapshot_transfer: Mutex<Option<(u64, File)>>,
+    snapshot_transfer: tokio::sync::Mutex<Option<SnapshotTransfer>>,
+    /// When a snapshot last did not fit on the disk.
+    snapshot_refusal_time: Mutex<Option<Instant>>,
     inject_stale_reads: bool,
 }
 
 impl Replica {
-    pub async fn open(context: &NodeContext, group: GroupIndex, damage: DamageSignal) -> anyhow::Result<Arc<Self>> {
+    pub async fn open(
+        context: &NodeContext,
+        group: GroupIndex,
+        damage: DamageSignal,
+        disk_space: &Arc<DiskSpace>,
+    ) -> anyhow::Result<Arc<Self>> {
         let (directory, node_index) = (get_replica_directory(context, group), context.identity.node_index);
         let nodes = context.topology.get_replicas(group);
         let (raft_id, log, state_machine) = {
             let (directory, damage, is_only_replica) = (directory.clone(), damage.clone(), nodes.len() == 1);
-            run_blocking(move || open_files(&directory, node_index, is_only_replica, &damage)).await?
+            let disk_space = disk_space.clone();
+            run_blocking(move || open_files(&directory, node_index, is_only_replica, &damage, disk_space)).await?
         };
         let peers: Vec<_> = nodes.iter().copied().filter(|&node| node != node_index).collect();
         let network = RaftNetwork::new(&context.topology, group, node_index, peers.clone());
@@ -112,12 +135,13 @@ impl Replica {
             has_discarded_files: directory.with_extension(DISCARDED_EXTENSION).try_exists()?,
             proposal_gate: tokio::sync::RwLock::default(),
             suspension_end_time: Instant::now().into(),
-            data_directory: context.directory.clone(),
-            is_disk_full: AtomicBool::new(context.directory.check_free_space().is_err()),
+            disk_space: disk_space.clone(),
+            is_paused: false.into(),
             has_complete_directory_rows: AtomicBool::new(context.topology.get_group_count() == 1),
             unreachable_leader: Mutex::default(),
             directory,
-            snapshot_transfer: Mutex::new(None),
+            snapshot_transfer: None.into(),
+            snapshot_refusal_time: Mutex::default(),
             inject_stale_reads: context.args.inject_stale_reads,
         }))
     }
@@ -132,12 +156,13 @@ impl Replica {
         result.map_err(|_| self.describe_wait().map_or(StoreError::NotLeader, StoreError::AwaitingPeers))
     }
 
-    /// Waits until the state includes every write that was acknowledged before this call.
-    pub async fn prepare_read(&self, charge: Option<&Charge>) -> StoreResult<()> {
+    /// Returns rows that include every write that was acknowledged before this call.
+    pub async fn prepare_read(&self, charge: Option<&Charge>) -> StoreResult<Arc<RowView>> {
         if !(self.inject_stale_reads && self.raft.is_leader()) {
             self.confirm_leadership().await?.await_ready(&self.raft).await.map_err(|_| StoreError::NotLeader)?;
         }
-        self.rate_limiter.take_charge(charge)
+        self.rate_limiter.take_charge(charge)?;
+        Ok(self.state_machine.get_view().await)
     }
 
     fn get_term(&self) -> u64 {
@@ -161,14 +186,15 @@ impl Replica {
         };
         let _gate = self.proposal_gate.read().await;
         // A node without a quorum refuses here, where the outcome is still certain.
-        let _ = self.confirm_leadership().await?;
+        let linearizer = self.confirm_leadership().await?;
+        // A leader that commits nothing thus leaves only its blank entry. See `find_replica_with_obsolete_blanks`.
+        if self.state_machine.get_last_applied_id().is_none_or(|log_id| log_id.leader_id.term.0 < self.get_term()) {
+            Box::pin(linearizer.await_ready(&self.raft)).await.map_err(|_| StoreError::NotLeader)?;
+        }
+        self.check_group_space(&command).await?;
         self.rate_limiter.take_charge(charge)?;
         let start_time = deadline.map(|deadline| self.clock.check_deadline(deadline, self.get_term())).transpose()?;
         self.bucket_fences.check_command(&command, start_time)?;
-        let adds_data = matches!(*command, Command::PutObject { .. } | Command::PutPart { .. });
-        if adds_data && self.is_disk_full.load(Ordering::Relaxed) {
-            return Err(StoreError::DiskFull);
-        }
         let time_ms = upload_creation_time_ms.unwrap_or_else(get_unix_ms);
         self.proposals.submit_proposal(Proposal { time_ms, command }).await
     }
@@ -195,7 +221,9 @@ impl Replica {
         let is_voting = matches!(&membership.get_joint_config()[..], [voters] if voters.contains(&raft_id))
             && matches!(*self.recovery.borrow(), Recovery::Complete)
             && Instant::now() >= *self.network.silence_end_time.lock()
-            // A damaged replica answers until its files have been replaced.
+            && !self.is_out_of_space()
+            // A stopped or damaged replica answers until it has been replaced.
+            && self.raft.metrics().borrow_watched().running_state.is_ok()
             && self.damage.get_cause().is_none();
         let is_learner = !membership.voter_ids().any(|id| id == raft_id);
         let is_verified = |&id: &RaftId| self.network.check_peer_is_verified(get_node_index(id)).is_ok();
@@ -207,6 +235,7 @@ impl Replica {
             is_learner,
             is_slow: is_disk_stalled || self.is_slow(),
             is_disk_stalled,
+            space_level: self.disk_space.get_level(),
             unreachable_leader: *self.unreachable_leader.lock(),
             time_ms: get_unix_ms(),
             has_discarded_files: self.has_discarded_files,
@@ -219,7 +248,7 @@ impl Replica {
     pub async fn handle_raft_request(&self, request: RaftRequest, reply: Reply) {
         match request {
             RaftRequest::GetStatus => reply.send(Ok(self.get_status())),
-            RaftRequest::GetHistory => send_raft_result(reply, self.read_history()),
+            RaftRequest::GetHistory => send_raft_result(reply, self.read_history().await),
             RaftRequest::DiscardIfForeign => reply.send(self.discard_if_foreign().await),
             RaftRequest::Deliver { sender, target, message } => {
                 self.handle_raft_message(sender, target, message, reply).await
@@ -252,9 +281,15 @@ impl Replica {
             return reply.send::<()>(Err(error));
         }
         match message {
+            RaftMessage::Append(request) if !request.entries.is_empty() && self.is_paused.load(Ordering::Relaxed) => {
+                reply.send::<()>(Err(StoreError::DiskFull));
+            }
             RaftMessage::Append(request) => {
                 let result = self.raft.append_entries(request).await;
-                send_raft_result(reply, result.map(|result| result.map_err(AppendRefusal::from)));
+                send_raft_result(
+                    reply,
+                    result.map(|result| (result.map_err(AppendRefusal::from), self.disk_space.get_level())),
+                );
             }
             RaftMessage::Vote(request) => send_raft_result(reply, self.raft.vote(request).await),
             RaftMessage::PreVote(request) => send_raft_result(reply, self.raft.pre_vote(request).await),
@@ -292,16 +327,48 @@ impl Replica {
         Err(self.damage.report_damage(cause).into())
     }
 
-    async fn receive_snapshot_chunk(&self, transfer_id: u64, offset: u64, rows: Bytes) -> anyhow::Result<()> {
-        let file = {
-            let mut transfer = self.snapshot_transfer.lock();
-            if offset == 0 {
-                *transfer = Some((transfer_id, tempfile::tempfile_in(&self.directory)?));
-            }
-            let transfer = transfer.as_ref().filter(|(id, _)| *id == transfer_id);
-            transfer.context("the snapshot transfer was superseded")?.1.try_clone()?
+    /// Returns whether the replica cannot follow its leader until its disk has more free space.
+    pub fn is_out_of_space(&self) -> bool {
+        self.is_paused.load(Ordering::Relaxed) || self.has_refused_snapshot()
+    }
+
+    fn has_refused_snapshot(&self) -> bool {
+        self.snapshot_refusal_time.lock().is_some_and(|time| time.elapsed() < SNAPSHOT_REFUSAL_PERIOD)
+    }
+
+    /// Frees the file and the view of a transfer that its leader has abandoned.
+    pub fn drop_idle_snapshot_transfer(&self) {
+        if let Ok(mut transfer) = self.snapshot_transfer.try_lock() {
+            transfer.take_if(|transfer| transfer.last_chunk_time.elapsed() > SNAPSHOT_IDLE_TIMEOUT);
+        }
+    }
+
+    async fn receive_snapshot_chunk(&self, transfer_id: u64, offset: u64, chunk: Bytes) -> anyhow::Result<()> {
+        ensure!(!self.has_refused_snapshot(), StoreError::DiskFull);
+        let mut transfer = self.snapshot_transfer.lock().await;
+        let mut rows = if offset == 0 {
+            *transfer = None;
+            ReceivedRows::create(&self.directory, self.state_machine.get_view().await)?
+        } else {
+            let transfer = transfer.take_if(|transfer| (transfer.id, transfer.next_offset) == (transfer_id, offset));
+            transfer.context("the snapshot transfer was superseded")?.rows
         };
-        Ok(run_blocking(move || file.write_all_at(&rows, offset)).await?)
+        let has_space =
+            rows.get_file_size() < SMALL_SNAPSHOT_BYTES || self.disk_space.get_level() > SpaceLevel::Critical;
+        let next_offset = offset + chunk.len() as u64;
+        let append_chunk = move || {
+            if !has_space {
+                return Err(StoreError::DiskFull);
+            }
+            Ok(rows.append_chunk(&chunk).map(|()| rows)?)
+        };
+        let rows = run_blocking(append_chunk).await.inspect_err(|error| {
+            if *error == StoreError::DiskFull {
+                *self.snapshot_refusal_time.lock() = Some(Instant::now());
+            }
+        })?;
+        *transfer = Some(SnapshotTransfer { id: transfer_id, next_offset, rows, last_chunk_time: Instant::now() });
+        Ok(())
     }
 
     async fn install_snapshot(
@@ -310,9 +377,9 @@ impl Replica {
         vote: VoteOf<RaftTypes>,
         meta: SnapshotMetaOf<RaftTypes>,
     ) -> anyhow::Result<SnapshotResponse<RaftTypes>> {
-        let transfer = self.snapshot_transfer.lock().take_if(|(id, _)| *id == transfer_id);
-        let (_, file) = transfer.context("the snapshot transfer was superseded")?;
-        Ok(self.raft.install_full_snapshot(vote, Snapshot { meta, snapshot: SnapshotData::Received(file) }).await?)
+        let transfer = self.snapshot_transfer.lock().await.take_if(|transfer| transfer.id == transfer_id);
+        let rows = transfer.context("the snapshot transfer was superseded")?.rows;
+        Ok(self.raft.install_full_snapshot(vote, Snapshot { meta, snapshot: SnapshotData::Received(rows) }).await?)
     }
 }
 
@@ -353,6 +420,7 @@ fn open_files(
     node_index: NodeIndex,
     is_only_replica: bool,
     damage: &DamageSignal,
+    disk_space: Arc<DiskSpace>,
 ) -> anyhow::Result<(RaftId, RaftLog, StateMachine)> {
     let (id_path, log_path, state_path) =
         (directory.join("raft-id"), directory.join("log"), directory.join("state.redb"));
@@ -370,7 +438,7 @@ fn open_files(
     let raft_id = String::from_utf8_lossy(&id_bytes).parse().ok().filter(|&id| get_node_index(id) == node_index);
     let raft_id =
         raft_id.ok_or_else(|| damage.report_damage(format!("`{}` is missing or damaged", id_path.display())))?;
-    let log = RaftLog::open(&log_path, damage.clone())?;
+    let log = RaftLog::open(&log_path, damage.clone(), disk_space.clone())?;
     // With peers, a leader may apply an entry before its own log has it, and recovery fetches what is missing.
     if is_only_replica && read_noted_applied_id(&state_path)? > log.get_last_log_id() {
         let cause = format!(
@@ -380,7 +448,7 @@ fn open_files(
         );
         return Err(damage.report_damage(cause).into());
     }
-    let state_machine = StateMachine::open(&state_path, damage)?;
+    let state_machine = StateMachine::open(&state_path, damage, disk_space)?;
     if state_machine.get_last_applied_id() < log.get_purged_log_id() {
         let cause = format!("`{}` lacks entries that were purged from the log", state_path.display());
         return Err(damage.report_damage(cause).into());

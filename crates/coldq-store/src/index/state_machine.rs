@@ -7,28 +7,34 @@
 //! checkpoint were committed. That file is not synced: it may lag, but is never ahead.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read};
+use std::io;
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use coldq_profile::sync_parent_directory;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta, StoredMembership};
-use parking_lot::{Mutex, RwLock};
-use redb::{Database, DatabaseError, Durability, ReadOnlyTable, ReadableDatabase, StorageBackend, StorageError};
+use parking_lot::Mutex;
+use redb::{
+    CompactionError, CompactionMode, Database, DatabaseError, Durability, ReadOnlyTable, ReadableDatabase,
+    ReadableTableMetadata, StorageBackend, StorageError,
+};
+use tokio::sync::watch;
 
 use super::RaftTypes;
 use super::commands::apply_proposal;
 use super::damage::DamageSignal;
+use super::disk_space::DiskSpace;
 use super::history::{History, Term};
 use super::protocol::WriteOutcome;
 use super::raft_log::{decode_record, encode_record};
 use super::rows::*;
+use super::snapshot_transfer::{ReceivedRows, replace_rows};
 use super::verified_file::{SCRUB_CHUNK_BYTES, VerifiedFile};
 use crate::data_directory::{open_file, run_blocking};
 use crate::error::StoreResult;
@@ -37,6 +43,8 @@ use crate::scrub::ScrubRate;
 /// A node has three groups.
 const CACHE_BYTES: usize = 24 << 20;
 const MAX_ENTRIES_PER_TRANSACTION: usize = 512;
+/// A compaction waits this long for the running queries.
+const VIEW_RELEASE_TIMEOUT: Duration = Duration::from_millis(200);
 /// In format versions 1 and 2, only an accepted loss led to such a term.
 const FORMAT_2_LOSS_TERM: Term = Term(1 << 32);
 
@@ -45,8 +53,7 @@ type AppliedState = (Option<LogIdOf<RaftTypes>>, StoredMembershipOf<RaftTypes>);
 
 pub enum SnapshotData {
     Local(Arc<RowView>),
-    /// An unlinked file of rows in the format of [`encode_snapshot_row`].
-    Received(File),
+    Received(ReceivedRows),
 }
 
 #[derive(Clone)]
@@ -54,20 +61,22 @@ pub struct StateMachine(Arc<Shared>);
 
 struct Shared {
     /// The rows as of the last transaction. Sharing one view saves each query the cost of opening its own.
-    view: RwLock<Arc<RowView>>,
+    /// `None` during a compaction, which allows no reader.
+    view: watch::Sender<Option<Arc<RowView>>>,
     last_applied_id: Mutex<Option<LogIdOf<RaftTypes>>>,
     /// Locked from the start of a transaction until its view is published, so that views never go back in time.
     database: Mutex<Database>,
     transaction_start_time: Mutex<Option<Instant>>,
     file: VerifiedFile,
+    disk_space: Arc<DiskSpace>,
     applied_id_file: File,
     /// The content of `applied_id_file` when it was opened.
     previously_applied_id: Option<LogIdOf<RaftTypes>>,
 }
 
 impl StateMachine {
-    pub fn open(path: &Path, damage: &DamageSignal) -> anyhow::Result<Self> {
-        let file = VerifiedFile::open(path, damage.clone())?;
+    pub fn open(path: &Path, damage: &DamageSignal, disk_space: Arc<DiskSpace>) -> anyhow::Result<Self> {
+        let file = VerifiedFile::open(path, damage.clone(), disk_space.clone())?;
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let database = builder.create_with_backend(file.clone()).map_err(|error| match error {
@@ -79,7 +88,7 @@ impl StateMachine {
         let applied_id_file = open_file(&get_applied_id_path(path))?;
         let previously_applied_id = read_noted_applied_id(path)?;
         sync_parent_directory(path)?;
-        let (view, last_applied_id) = (RwLock::new(view), Mutex::new(last_applied_id));
+        let (view, last_applied_id) = (watch::Sender::new(Some(view)), Mutex::new(last_applied_id));
         let (database, transaction_start_time) = (Mutex::new(database), Mutex::default());
         Ok(Self(Arc::new(Shared {
             view,
@@ -87,6 +96,7 @@ impl StateMachine {
             database,
             transaction_start_time,
             file,
+            disk_space,
             applied_id_file,
             previously_applied_id,
         })))
@@ -98,8 +108,8 @@ impl StateMachine {
     }
 
     /// Returns the history of the applied entries.
-    pub fn summarize_entries(&self) -> io::Result<History> {
-        let view = self.get_view();
+    pub async fn summarize_entries(&self) -> io::Result<History> {
+        let view = self.get_view().await;
         let (first_ids, last_id) = (view.collect_rows(HISTORY_TAG, &[], usize::MAX)?, read_applied_state(&*view)?.0);
         Ok(History { first_ids, last_id, committed_id: last_id, ..History::default() })
     }
@@ -124,8 +134,55 @@ impl StateMachine {
         Ok(())
     }
 
-    pub fn get_view(&self) -> Arc<RowView> {
-        self.0.view.read().clone()
+    pub async fn get_view(&self) -> Arc<RowView> {
+        if let Some(view) = self.0.view.borrow().clone() {
+            return view;
+        }
+        let view = self.0.view.subscribe().wait_for(Option::is_some).await.ok().and_then(|view| view.clone());
+        view.expect("the state machine holds the sender")
+    }
+
+    /// Returns when the state machine no longer changes its files.
+    pub async fn stop_writes(&self) {
+        let shared = self.0.clone();
+        run_blocking(move || {
+            shared.file.stop_writes();
+            drop(shared.database.lock());
+        })
+        .await;
+    }
+
+    /// Returns the disk space of the file's pages that hold no rows. It reads all other pages.
+    pub async fn measure_unused_bytes(&self) -> io::Result<u64> {
+        let (view, file) = (self.get_view().await, self.0.file.clone());
+        run_blocking(move || {
+            let statistics = view.stats().map_err(io::Error::other)?;
+            let used_bytes = statistics.stored_bytes() + statistics.metadata_bytes() + statistics.fragmented_bytes();
+            Ok(file.read_allocated_bytes()?.saturating_sub(used_bytes))
+        })
+        .await
+    }
+
+    /// Returns the unused pages to the file system, while reads and writes wait. Returns false if a view is in use.
+    pub async fn compact_file(&self) -> io::Result<bool> {
+        let shared = self.0.clone();
+        run_blocking(move || {
+            let (mut database, start_time) = (shared.database.lock(), Instant::now());
+            *shared.transaction_start_time.lock() = Some(start_time);
+            shared.view.send_replace(None);
+            let is_compacted = loop {
+                match database.compact(CompactionMode::Balanced) {
+                    Err(CompactionError::TransactionInProgress) if start_time.elapsed() < VIEW_RELEASE_TIMEOUT => {
+                        std::thread::sleep(VIEW_RELEASE_TIMEOUT / 100);
+                    }
+                    Err(CompactionError::TransactionInProgress) => break false,
+                    result => break result.map(|_| true).map_err(io::Error::other)?,
+                }
+            };
+            // A compaction stores no state for a quick repair.
+            shared.commit_update(&database, is_compacted, |_| Ok(())).map(|_| is_compacted)
+        })
+        .await
     }
 
     async fn update_rows<T: Send + 'static>(
@@ -134,20 +191,28 @@ impl StateMachine {
         update: impl FnOnce(&mut WritableRows) -> io::Result<T> + Send + 'static,
     ) -> io::Result<(T, Arc<RowView>)> {
         let shared = self.0.clone();
-        run_blocking(move || {
-            let database = shared.database.lock();
-            *shared.transaction_start_time.lock() = Some(Instant::now());
-            let (output, view) = run_transaction(&database, is_durable, update).map_err(io::Error::other)?;
-            let (applied_id, _) = read_applied_state(&*view)?;
-            if applied_id > shared.previously_applied_id {
-                shared.applied_id_file.write_all_at(&encode_record(&applied_id, Vec::new())?, 0)?;
-            }
-            *shared.transaction_start_time.lock() = None;
-            *shared.last_applied_id.lock() = applied_id;
-            let _old_view = std::mem::replace(&mut *shared.view.write(), view.clone());
-            Ok((output, view))
-        })
-        .await
+        run_blocking(move || shared.commit_update(&shared.database.lock(), is_durable, update)).await
+    }
+}
+
+impl Shared {
+    fn commit_update<T>(
+        &self,
+        database: &Database,
+        is_durable: bool,
+        update: impl FnOnce(&mut WritableRows) -> io::Result<T>,
+    ) -> io::Result<(T, Arc<RowView>)> {
+        *self.transaction_start_time.lock() = Some(Instant::now());
+        let (output, view) = run_transaction(database, is_durable, update).map_err(io::Error::other)?;
+        let (applied_id, _) = read_applied_state(&*view)?;
+        if applied_id > self.previously_applied_id {
+            let record = encode_record(&applied_id, Vec::new())?;
+            self.disk_space.retry_write(|| self.applied_id_file.write_all_at(&record, 0))?;
+        }
+        *self.transaction_start_time.lock() = None;
+        *self.last_applied_id.lock() = applied_id;
+        self.view.send_replace(Some(view.clone()));
+        Ok((output, view))
     }
 }
 
@@ -234,46 +299,12 @@ fn create_snapshot(view: Arc<RowView>) -> io::Result<SnapshotOf<RaftTypes, Snaps
     Ok(Snapshot { meta: SnapshotMeta { last_log_id, last_membership }, snapshot: SnapshotData::Local(view) })
 }
 
-pub fn encode_snapshot_row(output: &mut Vec<u8>, key: &[u8], value: &[u8]) {
-    for field in [key, value] {
-        output.extend_from_slice(&(field.len() as u32).to_le_bytes());
-        output.extend_from_slice(field);
-        output.extend_from_slice(&crc32fast::hash(field).to_le_bytes());
-    }
-}
-
-fn replace_rows(rows: &mut WritableRows, snapshot: SnapshotData) -> io::Result<()> {
-    rows.retain(|_, _| false).map_err(io::Error::other)?;
-    let mut reader = match snapshot {
-        SnapshotData::Received(file) => BufReader::new(file),
-        SnapshotData::Local(view) => {
-            let copy_row = |key: &[u8], value: &[u8]| rows.write_raw_row(key, value).map(ControlFlow::<()>::Continue);
-            return view.scan_rows(&[], &[], copy_row).map(drop);
-        }
-    };
-    let (mut key, mut value) = (Vec::new(), Vec::new());
-    while !reader.fill_buf()?.is_empty() {
-        for field in [&mut key, &mut value] {
-            let (mut size, mut checksum) = ([0; 4], [0; 4]);
-            reader.read_exact(&mut size)?;
-            field.resize(u32::from_le_bytes(size) as usize, 0);
-            reader.read_exact(field)?;
-            reader.read_exact(&mut checksum)?;
-            if crc32fast::hash(field).to_le_bytes() != checksum {
-                return Err(io::Error::other("a row of the received snapshot fails its checksum"));
-            }
-        }
-        rows.write_raw_row(&key, &value)?;
-    }
-    Ok(())
-}
-
 impl RaftStateMachine<RaftTypes> for StateMachine {
     type SnapshotData = SnapshotData;
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<AppliedState> {
-        read_applied_state(&*self.get_view())
+        read_applied_state(&*self.get_view().await)
     }
 
     async fn apply<S>(&mut self, entries: S) -> io::Result<()>
@@ -298,12 +329,17 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<RaftTypes>, snapshot: SnapshotData) -> io::Result<()> {
-        self.update_rows(true, |rows| replace_rows(rows, snapshot)).await.map(drop)
+        let shared = self.0.clone();
+        let replace_current_rows = move |rows: &mut WritableRows| {
+            let old_view = shared.view.borrow().clone().ok_or_else(|| io::Error::other("a compaction has failed"))?;
+            replace_rows(rows, &old_view, snapshot)
+        };
+        self.update_rows(true, replace_current_rows).await.map(drop)
     }
 
     /// Returns the present state, which includes that of the last checkpoint.
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<RaftTypes, SnapshotData>>> {
-        Ok(Some(create_snapshot(self.get_view())?).filter(|snapshot| snapshot.meta.last_log_id.is_some()))
+        Ok(Some(create_snapshot(self.get_view().await)?).filter(|snapshot| snapshot.meta.last_log_id.is_some()))
     }
 }
 

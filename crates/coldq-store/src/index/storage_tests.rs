@@ -26,7 +26,7 @@ use crate::object::{Block, BlockId, Content, LocatedBlock, ObjectName};
 use crate::scrub::ScrubRate;
 
 fn open_log(directory: &Path) -> std::io::Result<RaftLog> {
-    RaftLog::open(directory, DamageSignal::default())
+    RaftLog::open(directory, DamageSignal::default(), Arc::default())
 }
 
 /// The conformance suite needs this.
@@ -42,7 +42,8 @@ impl StoreBuilder<RaftTypes, RaftLog, StateMachine, TempDir> for TemporaryStorag
     async fn build(&self) -> Result<(TempDir, RaftLog, StateMachine), StorageError<RaftTypes>> {
         let directory = TempDir::new().unwrap();
         let log = open_log(&directory.path().join("log")).unwrap();
-        let state_machine = StateMachine::open(&directory.path().join("state"), &DamageSignal::default()).unwrap();
+        let state_machine =
+            StateMachine::open(&directory.path().join("state"), &DamageSignal::default(), Arc::default()).unwrap();
         Ok((directory, log, state_machine))
     }
 }
@@ -133,7 +134,7 @@ async fn damage_to_any_synced_byte_of_the_log_is_reported_and_nothing_is_truncat
             fs::write(path, damaged_content)?;
             let damage = DamageSignal::default();
 
-            assert!(RaftLog::open(directory.path(), damage.clone()).is_err(), "offset={offset}");
+            assert!(RaftLog::open(directory.path(), damage.clone(), Arc::default()).is_err(), "offset={offset}");
 
             assert!(damage.get_cause().is_some());
             assert_eq!(fs::read(path)?, damaged_content);
@@ -165,22 +166,22 @@ async fn missing_log_segment_is_reported() -> anyhow::Result<()> {
 async fn database_with_any_flipped_bit_is_reported_or_has_its_rows() -> anyhow::Result<()> {
     let directory = TempDir::new()?;
     let (path, copy_path) = (directory.path().join("state"), directory.path().join("copy"));
-    let mut state_machine = StateMachine::open(&path, &DamageSignal::default())?;
+    let mut state_machine = StateMachine::open(&path, &DamageSignal::default(), Arc::default())?;
     let command = Arc::new(Command::CreateBucket { bucket: "bucket".to_owned(), redundancy: Default::default() });
     let entry = Entry { payload: EntryPayload::Normal(Proposal { time_ms: 1, command }), ..create_entry(1, 0, 0) };
     state_machine.apply(futures::stream::iter([Ok((entry, None))])).await?;
     // Either of the database's two commit slots then has the rows.
     state_machine.build_snapshot().await?;
     state_machine.build_snapshot().await?;
-    let read_rows = |state_machine: &StateMachine| {
+    let read_rows = async |state_machine: &StateMachine| {
         let mut rows = Vec::new();
-        let result = state_machine.get_view().scan_rows(&[], &[], |key, value| {
+        let result = state_machine.get_view().await.scan_rows(&[], &[], |key, value| {
             rows.push([key.to_vec(), value.to_vec()]);
             Ok(std::ops::ControlFlow::<()>::Continue(()))
         });
         result.map(|_| rows)
     };
-    let (mut content, expected_rows, mut reported_count) = (fs::read(&path)?, read_rows(&state_machine)?, 0);
+    let (mut content, expected_rows, mut reported_count) = (fs::read(&path)?, read_rows(&state_machine).await?, 0);
     let used_offsets = (320..content.len()).filter(|&offset| ![0, 0xFF].contains(&content[offset]));
     let offsets: Vec<_> = (0..320).chain(used_offsets.step_by(13)).collect();
 
@@ -189,8 +190,8 @@ async fn database_with_any_flipped_bit_is_reported_or_has_its_rows() -> anyhow::
         fs::write(&copy_path, &content)?;
         content[offset] ^= 1;
         let damage = DamageSignal::default();
-        match StateMachine::open(&copy_path, &damage) {
-            Ok(copy) => assert_eq!(read_rows(&copy)?, expected_rows, "offset={offset}"),
+        match StateMachine::open(&copy_path, &damage, Arc::default()) {
+            Ok(copy) => assert_eq!(read_rows(&copy).await?, expected_rows, "offset={offset}"),
             Err(error) => assert!(damage.get_cause().is_some(), "offset={offset}: {error}"),
         }
         reported_count += usize::from(damage.get_cause().is_some());
@@ -204,7 +205,7 @@ async fn database_with_any_flipped_bit_is_reported_or_has_its_rows() -> anyhow::
 fn page_that_changes_while_the_database_is_open_cannot_be_read() -> anyhow::Result<()> {
     let (raw_file, damage) = (tempfile::NamedTempFile::new()?, DamageSignal::default());
     fs::write(&raw_file, [1; 8192])?;
-    let file = VerifiedFile::open(raw_file.path(), damage.clone())?;
+    let file = VerifiedFile::open(raw_file.path(), damage.clone(), Arc::default())?;
     file.write(0, &[2; 320])?;
     file.write(8192, &[3; 8192])?;
     file.read(0, &mut [0; 16384])?;

@@ -6,14 +6,15 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use redb::{BackendError, StorageBackend};
 
 use super::damage::DamageSignal;
+use super::disk_space::DiskSpace;
 use crate::data_directory::open_file;
 
 /// redb reads and writes whole pages, except in its header, whose checksum it always verifies.
@@ -29,20 +30,49 @@ struct Shared {
     file: File,
     /// `None` for a page that has not been written whole.
     checksums: RwLock<Vec<Option<u32>>>,
-    /// Keeps a scrub from reading a page between its write and the update of its checksum.
-    write_lock: Mutex<()>,
+    /// Keeps a scrub from reading a page between its write and the update of its checksum. It holds true once writes
+    /// are refused.
+    write_lock: Mutex<bool>,
     damage: DamageSignal,
+    disk_space: Arc<DiskSpace>,
 }
 
 impl VerifiedFile {
-    pub fn open(path: &Path, damage: DamageSignal) -> io::Result<Self> {
+    pub fn open(path: &Path, damage: DamageSignal, disk_space: Arc<DiskSpace>) -> io::Result<Self> {
         let file = open_file(path)?;
         let mut checksums = Vec::new();
         while let Some(chunk) = read_chunk(&file, (checksums.len() * PAGE_SIZE) as u64)? {
             checksums.extend(chunk.chunks(PAGE_SIZE).map(compute_checksum));
         }
         let checksums = RwLock::new(checksums);
-        Ok(Self(Arc::new(Shared { path: path.to_owned(), file, checksums, write_lock: Mutex::new(()), damage })))
+        Ok(Self(Arc::new(Shared {
+            path: path.to_owned(),
+            file,
+            checksums,
+            write_lock: Mutex::new(false),
+            damage,
+            disk_space,
+        })))
+    }
+
+    /// Refuses all later writes, including that of the database's drop, so that the file can be opened again.
+    pub fn stop_writes(&self) {
+        *self.0.write_lock.lock() = true;
+    }
+
+    pub fn read_allocated_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.file.metadata()?.blocks() * 512)
+    }
+
+    /// Returns with the `write_lock`.
+    fn change_file(&self, change: impl Fn(&File) -> io::Result<()>) -> io::Result<MutexGuard<'_, bool>> {
+        self.0.disk_space.retry_write(|| {
+            let is_stopped = self.0.write_lock.lock();
+            if *is_stopped {
+                return Err(io::Error::other(format!("`{}` is closed", self.0.path.display())));
+            }
+            change(&self.0.file).map(|()| is_stopped)
+        })
     }
 
     /// Verifies the `SCRUB_CHUNK_BYTES` at `offset`. Returns false at the end of the file.
@@ -90,8 +120,7 @@ impl StorageBackend for VerifiedFile {
     }
 
     fn set_len(&self, size: u64) -> Result<(), BackendError> {
-        let _write_guard = self.0.write_lock.lock();
-        self.0.file.set_len(size)?;
+        let _write_guard = self.change_file(|file| file.set_len(size))?;
         self.0.checksums.write().truncate(size as usize / PAGE_SIZE);
         Ok(())
     }
@@ -101,8 +130,15 @@ impl StorageBackend for VerifiedFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
-        let _write_guard = self.0.write_lock.lock();
-        self.0.file.write_all_at(bytes, offset)?;
+        let write_bytes = |file: &File| {
+            // A write that finds no space may have changed some of its pages.
+            file.write_all_at(bytes, offset).inspect_err(|_| {
+                let (mut checksums, offset) = (self.0.checksums.write(), offset as usize);
+                let pages = checksums.iter_mut().take((offset + bytes.len()).div_ceil(PAGE_SIZE));
+                pages.skip(offset / PAGE_SIZE).for_each(|checksum| *checksum = None);
+            })
+        };
+        let _write_guard = self.change_file(write_bytes)?;
         let offset = offset as usize;
         let mut checksums = self.0.checksums.write();
         for page_index in offset / PAGE_SIZE..(offset + bytes.len()).div_ceil(PAGE_SIZE) {

@@ -12,7 +12,7 @@ use super::socket_options::enlarge_receive_window;
 use crate::topology::{GroupIndex, NodeIndex, Role};
 
 /// No HTTP request starts with the first byte. The last byte is the protocol version.
-pub const PROTOCOL_MAGIC: [u8; 4] = *b"\xC0qs\x08";
+pub const PROTOCOL_MAGIC: [u8; 4] = *b"\xC0qs\x09";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Shorter than TCP's second retransmission of a SYN, so that a healed partition is noticed promptly.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1200);

@@ -229,15 +229,22 @@ async fn deletion_is_not_confirmed_if_a_new_leader_has_restored_a_record() -> Re
 #[tokio::test]
 async fn partial_bucket_is_completed_while_the_first_store_node_has_no_index() -> Result<()> {
     let cluster = start_cluster(3).await?;
-    let creation_count = AtomicUsize::new(0);
-    cluster.network.block_segments(move |segment| {
-        let previous_count =
-            creation_count.fetch_add(has_command(segment, 2, CREATE_BUCKET_PREFIX).into(), Ordering::SeqCst);
-        let is_cut_off = segment.sender == Node::Store(0) || (segment.sender == Node::Store(2) && previous_count > 0);
-        is_cut_off && matches!(segment.receiver, Node::Index(_))
-    });
-
-    assert_eq!(read_status(send_bucket_request(&cluster, 2, "PUT").await?).await?, 500);
+    // A leader that has just lost its group refuses the only command that passes, and then no record exists.
+    wait_until("a creation leaves a partial bucket", async || {
+        let creation_count = AtomicUsize::new(0);
+        cluster.network.block_segments(move |segment| {
+            let previous_count =
+                creation_count.fetch_add(has_command(segment, 2, CREATE_BUCKET_PREFIX).into(), Ordering::SeqCst);
+            let is_cut_off =
+                segment.sender == Node::Store(0) || (segment.sender == Node::Store(2) && previous_count > 0);
+            is_cut_off && matches!(segment.receiver, Node::Index(_))
+        });
+        let status = read_status(send_bucket_request(&cluster, 2, "PUT").await?).await?;
+        let has_record = cluster.admin.get_status().await.object_counts.contains_key("other");
+        assert!(status == 500 || !has_record, "status={status}");
+        Ok(has_record)
+    })
+    .await?;
 
     wait_until("the bucket is completed", async || Ok(run_bucket_request(&cluster, 1, "HEAD").await? == 200)).await
 }

@@ -72,8 +72,6 @@ async fn nodes_with_old_copies_of_their_disks_lose_nothing() -> Result<()> {
     let backup_directory = tempfile::tempdir()?;
     let get_backup_path = |node| backup_directory.path().join(format!("{node:?}"));
     write_samples(&cluster, 0, "old").await?;
-    // The gateway deletes the third copy of a hedged write after 5 s. If it is killed before, only a sweep does.
-    wait_until("no excess copy exists", async || Ok(cluster.count_block_files(0..3) == 2 * BLOCK_COUNT)).await?;
     for node in restored_nodes {
         cluster.kill_node(node)?;
         copy_directory(&cluster.get_data_directory(node), &get_backup_path(node))?;
@@ -83,7 +81,6 @@ async fn nodes_with_old_copies_of_their_disks_lose_nothing() -> Result<()> {
     // Only index node 2 will know the new objects, and nodes 0 and 1 together would be a quorum.
     cluster.kill_node(Node::Index(1))?;
     write_samples(&cluster, 0, "new").await?;
-    wait_until("no excess copy exists", async || Ok(cluster.count_block_files(0..3) == 4 * BLOCK_COUNT)).await?;
 
     for node in restored_nodes {
         cluster.destroy_node(node)?;
@@ -98,6 +95,22 @@ async fn nodes_with_old_copies_of_their_disks_lose_nothing() -> Result<()> {
 
     verify_samples(&cluster, 0, "old").await?;
     verify_samples(&cluster, 0, "new").await
+}
+
+#[tokio::test]
+async fn excess_copies_of_hedged_writes_are_deleted_after_their_gateways_machine_restarts() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions::default()).await?;
+    cluster.signal_node(Node::Store(1), Signal::SIGSTOP)?;
+    write_samples(&cluster, 0, "samples").await?;
+    cluster.signal_node(Node::Store(1), Signal::SIGCONT)?;
+
+    for node in [Node::Index(0), Node::Store(0)] {
+        cluster.kill_node(node)?;
+        cluster.start_node(node)?;
+    }
+
+    wait_until("no excess copy exists", async || Ok(cluster.count_block_files(0..3) == 2 * BLOCK_COUNT)).await?;
+    verify_samples(&cluster, 2, "samples").await
 }
 
 #[tokio::test]
@@ -234,6 +247,37 @@ async fn full_index_disk_refuses_new_objects_and_allows_deletion() -> Result<()>
     assert!(error.message.contains("disk is full"), "{error}");
     verify_object(&client, &location, 10).await?;
     Ok(client.delete_objects(BUCKET, &[location.key]).await?)
+}
+
+#[tokio::test]
+async fn one_full_index_node_of_three_stops_no_write_and_catches_up_once_it_has_space() -> Result<()> {
+    let (mut cluster, full_node) = (Cluster::start(ClusterOptions::default()).await?, Node::Index(0));
+    let client = cluster.create_client(0);
+    let locations = Vec::from_iter((0..24).map(|index| locate_key(format!("{index}/key"))));
+    cluster.kill_node(full_node)?;
+    let mut command = cluster.create_command(full_node);
+    command.arg("--min-free-mib=1000000000000");
+    cluster.start_command(full_node, command)?;
+    wait_until("the node pauses in all its groups", async || {
+        let waits = cluster.admin.get_status().await.index_recovery_waits;
+        Ok(waits.iter().filter(|text| text.contains("has a full disk")).count() == 3)
+    })
+    .await?;
+
+    for location in &locations {
+        // A follower that is late leaves the leader without a quorum that has space.
+        wait_until("the object is written", async || Ok(write_object(&client, location, 60_000).await.is_ok())).await?;
+    }
+
+    cluster.kill_node(full_node)?;
+    cluster.start_node(full_node)?;
+    cluster.wait_until_healthy().await?;
+    cluster.destroy_node(Node::Index(1))?;
+    for location in &locations {
+        wait_until("the object is readable", async || Ok(verify_object(&client, location, 60_000).await.is_ok()))
+            .await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

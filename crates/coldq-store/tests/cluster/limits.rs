@@ -30,7 +30,7 @@ async fn peer_without_the_secret_is_refused() -> Result<()> {
     // A peer that ignores the node's proof and sends a wrong one of its own is disconnected.
     for (role, address) in [(0, &index_peers[0]), (1, &store_peers[0])] {
         let mut stream = TcpStream::connect(address).await?;
-        stream.write_all(&[&b"\xC0qs\x08"[..], &[role, 0, 0, 1], &[0; 16 + 32]].concat()).await?;
+        stream.write_all(&[&b"\xC0qs\x09"[..], &[role, 0, 0, 1], &[0; 16 + 32]].concat()).await?;
         assert_eq!(stream.read_to_end(&mut Vec::new()).await?, 16 + 32, "expected only a nonce and a proof");
     }
     Ok(())

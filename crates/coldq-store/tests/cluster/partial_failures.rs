@@ -40,23 +40,21 @@ async fn partly_cut_off_node_is_named_read_through_relays_emptied_and_taken_back
     assert_eq!(cluster.wait_for_impaired_nodes(&[Node::Store(0)]).await?, [Impairment::PartlyCutOff]);
     wait_for_state(&cluster, Node::Store(0), NodeState::Impaired).await?;
     assert!(cluster.admin.get_status().await.blocks.relayed_bytes >= 5 << 20);
-    // A shard that is planned for a link not yet known to be broken has only node 0 itself left as a spare.
+    // The node does not yet know all its broken links.
     write_samples(&cluster, 0, "early").await?;
     let has_relay = |peer| cluster.read_log(Node::Store(0)).contains(&format!("store node {peer} is now Relayed"));
     wait_until("the node has found all its broken links", async || Ok((6..12).all(has_relay))).await?;
-    let early_file_count = cluster.count_block_files([0]);
-    assert!(early_file_count >= file_count);
     write_samples(&cluster, 0, "during").await?;
-    assert_eq!(cluster.count_block_files([0]), early_file_count);
+    assert_eq!(cluster.count_block_files([0]), file_count);
     wait_until("the node's files have moved", async || {
         let counts = cluster.admin.get_status().await.blocks;
-        Ok(counts.repaired_block_count >= early_file_count as u64 && counts.pending_repair_count == 0)
+        Ok(counts.repaired_block_count >= file_count as u64 && counts.pending_repair_count == 0)
     })
     .await?;
     cluster.network.isolate_nodes(&[]);
     cluster.wait_until_none_is_avoided().await?;
     write_samples(&cluster, 7, "after").await?;
-    assert!(cluster.count_block_files([0]) > early_file_count);
+    assert!(cluster.count_block_files([0]) > file_count);
     cluster.destroy_node(Node::Store(0))?;
     verify_object(&cluster.create_client(7), &single_copy, 5 << 20).await?;
     verify_samples(&cluster, 7, "early").await?;

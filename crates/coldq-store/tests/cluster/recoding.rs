@@ -111,7 +111,8 @@ async fn object_survives_the_loss_of_the_new_files_of_an_unfinished_recoding() -
         cluster.start_command(node, command)?;
     }
     start_store_nodes(&mut cluster, 6..12)?;
-    wait_until("six nodes have a file of each block", async || Ok(cluster.count_block_files(6..12) >= 18)).await?;
+    let has_new_file = |store_index| cluster.count_block_files([store_index]) > 0;
+    wait_until("six nodes have a file of the first block", async || Ok((6..12).all(has_new_file))).await?;
 
     ABSENT_INDEXES.map(Node::Store).try_for_each(|node| cluster.destroy_node(node))?;
 

@@ -19,7 +19,8 @@ impl ModelReplica {
         let mut first_ids = self.log.clone();
         first_ids.dedup_by_key(|log_id| log_id.leader_id);
         let committed_id = self.log[..self.committed_count].last().copied();
-        History { first_ids, last_id: self.log.last().copied(), committed_id, voted_leader_id: self.vote, is_current }
+        let last_id = self.log.last().copied();
+        History { first_ids, last_id, last_write_id: last_id, committed_id, voted_leader_id: self.vote, is_current }
     }
 }
 
@@ -131,4 +132,78 @@ fn entry_that_two_replicas_hold_and_none_has_applied_discards_no_starting_replic
 
     assert!(has_conflict(&histories.each_ref()));
     assert_eq!(list_foreign_indexes(&histories), [0; 0]);
+}
+
+fn summarize_terms(terms: &[u64], write_count: usize, committed_count: usize) -> History {
+    let create_id = |(&term, index)| LogId::new(LeaderIdOf::<RaftTypes>::new(Term(term), 0), index);
+    let log = Vec::from_iter(terms.iter().zip(0..).map(create_id));
+    let last_write_id = log[..write_count].last().copied();
+    History { last_write_id, ..ModelReplica { log, committed_count, vote: None }.summarize_log(false) }
+}
+
+fn list_obsolete_indexes(histories: &[History; 3]) -> Vec<usize> {
+    Vec::from_iter(find_replica_with_obsolete_blanks(&histories.each_ref()))
+}
+
+#[test]
+fn replica_is_discarded_for_its_blank_entries_only_if_both_peers_have_its_writes_and_commits() {
+    for (write_count, committed_count, expected_indexes) in [(2, 2, &[2][..]), (3, 2, &[]), (4, 2, &[]), (2, 3, &[])] {
+        let histories = [
+            summarize_terms(&[1, 1, 1, 1, 3], 4, 2),
+            summarize_terms(&[1, 1, 1], 3, 2),
+            summarize_terms(&[1, 1, 2, 4], write_count, committed_count),
+        ];
+
+        assert!(has_conflict(&histories.each_ref()));
+        assert_eq!(list_obsolete_indexes(&histories), expected_indexes, "{write_count}, {committed_count}");
+    }
+}
+
+/// Leaders replicate any prefix of their logs, and append writes only after their blank entry is committed.
+#[test]
+fn every_conflict_within_one_history_discards_one_replica_and_no_write() {
+    let mut conflict_count = 0;
+    for seed in 0..200_000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut replicas: [ModelReplica; 3] = Default::default();
+        for term in 1..8 {
+            replicas.shuffle(rng);
+            replicas[..2].sort_by_key(|replica| std::cmp::Reverse(replica.log.last().copied()));
+            let [leader, followers @ ..] = &mut replicas;
+            let leader_id = LeaderIdOf::<RaftTypes>::new(Term(term), 0);
+            for _ in 0..rng.random_range(1..4) {
+                if leader.log.last().is_none_or(|log_id| log_id.leader_id != leader_id)
+                    || leader.log[..leader.committed_count].last().is_some_and(|log_id| log_id.leader_id == leader_id)
+                {
+                    leader.log.push(LogId::new(leader_id, leader.log.len() as u64));
+                }
+                let follower = &mut followers[rng.random_range(0..2)];
+                let prefix = &leader.log[..leader.log.len().saturating_sub(rng.random_range(0..3))];
+                if !follower.log.starts_with(prefix) {
+                    follower.log = prefix.to_vec();
+                }
+                if prefix.last().is_some_and(|log_id| log_id.leader_id == leader_id) {
+                    leader.committed_count = leader.committed_count.max(prefix.len());
+                }
+            }
+            let histories = replicas.each_ref().map(|replica| {
+                let last_write = replica.log.windows(2).rfind(|ids| ids[0].leader_id == ids[1].leader_id);
+                History { last_write_id: last_write.map(|ids| ids[1]), ..replica.summarize_log(false) }
+            });
+
+            let is_conflicting = has_conflict(&histories.each_ref());
+
+            conflict_count += usize::from(is_conflicting);
+            assert_eq!(
+                list_obsolete_indexes(&histories).len(),
+                usize::from(is_conflicting),
+                "seed={seed}, {histories:?}"
+            );
+            for index in list_obsolete_indexes(&histories) {
+                let mut writes = replicas[index].log.windows(2).filter(|ids| ids[0].leader_id == ids[1].leader_id);
+                assert!(writes.all(|ids| replicas.iter().all(|peer| peer.log.contains(&ids[1]))), "seed={seed}");
+            }
+        }
+    }
+    assert!(conflict_count > 0);
 }

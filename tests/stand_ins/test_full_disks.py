@@ -1,11 +1,10 @@
-"""Open bugs of the stand-in store on full disks. Only the last statement of a test raises `AssertionError`."""
+"""The stand-in store on full disks: no node exits, deletions work, and writes resume once there is space."""
 
 import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from itertools import count
 from pathlib import Path
 
 import pytest
@@ -13,7 +12,14 @@ from botocore.exceptions import ClientError
 
 from harness.cloud import create_boto3_client, start_cloud
 from harness.launcher import get_process_state, list_nodes
-from harness.nodes import create_store_client, kill_node, list_block_paths, start_node, wait_for_store
+from harness.nodes import (
+    create_store_client,
+    inject_system_call_fault,
+    kill_node,
+    list_block_paths,
+    start_node,
+    wait_for_store,
+)
 from harness.process import wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request
@@ -26,21 +32,17 @@ RESERVE_MIB = 256
 INLINE_BODY = os.urandom(60_000)
 
 
-def mark_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def restart_nodes(stack, nodes, *arguments):
     for node in nodes:
         kill_node(node)
         stack.enter_context(start_node(node, arguments))
 
 
-def try_put_object(cloud, key, body=b"x"):
+def try_put_object(cloud, key, body=b"x", **conditions):
     """Returns false if the store refuses the PUT."""
     client = create_boto3_client("s3", cloud.loader_variables, retries={"total_max_attempts": 1})
     try:
-        client.put_object(Bucket=cloud.bucket, Key=key, Body=body)
+        client.put_object(Bucket=cloud.bucket, Key=key, Body=body, **conditions)
     except ClientError:
         return False
     return True
@@ -52,6 +54,29 @@ def put_inline_objects(cloud, key_prefix, object_count):
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda key: client.put_object(Bucket=cloud.bucket, Key=key, Body=INLINE_BODY), keys))
     return keys
+
+
+def delete_objects(cloud, keys):
+    for start in range(0, len(keys), 1000):
+        objects = [{"Key": key} for key in keys[start : start + 1000]]
+        cloud.create_client().delete_objects(Bucket=cloud.bucket, Delete={"Objects": objects})
+
+
+def read_objects(cloud, keys):
+    client = cloud.create_client()
+    return [client.get_object(Bucket=cloud.bucket, Key=key)["Body"].read() for key in keys]
+
+
+def fill_disk(path):
+    """Takes all free space, as another program would."""
+    with (path / "filler").open("ab", buffering=0) as file, pytest.raises(OSError, match="No space left"):
+        while True:
+            file.write(bytes(MIB))
+
+
+def list_exited_nodes(cloud):
+    nodes = list_nodes(cloud.directory, "index") + list_nodes(cloud.directory, "store")
+    return [node["log_file"] for node in nodes if not get_process_state(node["pid"])]
 
 
 @contextmanager
@@ -70,7 +95,6 @@ def set_free_space(path, free_mib):
     subprocess.run(["mount", "-o", f"remount,size={size_mib}m", path], check=True)
 
 
-@mark_issue("scratch is deleted only after an outcome, whose PUT the full store refuses")
 def test_gc_deletes_the_scratch_of_an_overdue_query_on_a_full_disk(tmp_path):
     def refuse_outcomes(request):
         # The disk is full for the outcome even if the deadline precedes the restart of the index.
@@ -91,18 +115,43 @@ def test_gc_deletes_the_scratch_of_an_overdue_query_on_a_full_disk(tmp_path):
         assert cloud.list_scratch_keys() == [], process.stderr
 
 
-@mark_issue("only the leader checks its reserve, so the followers fill their disks and exit")
+def test_query_fails_before_its_timeout_if_the_store_refuses_its_data(tmp_path):
+    with start_cloud(tmp_path) as cloud, ExitStack() as stack:
+        restart_nodes(stack, list_nodes(tmp_path, "store"), FULL_DISK_OPTION)
+        wait_for_store(cloud)
+
+        sql = "CREATE TABLE t AS SELECT md5(range::VARCHAR) AS digest FROM range(100000)"
+        process = cloud.run_command("query", sql, "--timeout", "100s", check=False)
+
+        assert "507" in process.stderr and "add disk space" in process.stderr and "timeout" not in process.stderr
+        wait_until(lambda: not cloud.list_scratch_keys(), "the scratch is deleted")
+
+
+def test_reserve_takes_only_small_writes_that_are_conditional_or_replace_an_object(tmp_path):
+    with start_cloud(tmp_path, node_count=1) as cloud, ExitStack() as stack:
+        # The free space stays between a quarter of this reserve and all of it, whatever other tests write.
+        reserve_mib = 2 * shutil.disk_usage(tmp_path).free // MIB
+        restart_nodes(stack, list_nodes(tmp_path, "index"), f"--min-free-mib={reserve_mib}")
+        wait_for_store(cloud)
+
+        assert not try_put_object(cloud, "data/key")
+        assert not try_put_object(cloud, "data/key", INLINE_BODY, IfNoneMatch="*")
+        assert try_put_object(cloud, "data/key", IfNoneMatch="*")
+        assert try_put_object(cloud, "data/key", b"new")
+        assert not try_put_object(cloud, "data/key", INLINE_BODY)
+        assert read_objects(cloud, ["data/key"]) == [b"new"]
+
+
 def test_index_refuses_data_while_two_of_three_nodes_are_below_the_reserve(tmp_path):
     with start_cloud(tmp_path, node_count=3) as cloud, ExitStack() as stack:
         restart_nodes(stack, list_nodes(tmp_path, "index")[1:], FULL_DISK_OPTION)
         wait_for_store(cloud)
         # The node with free space is the preferred leader of one group, which has a third of the directories.
-        keys = (f"directory{index}/key" for index in count())
+        keys = [f"directory{index}/key" for index in range(40)]
 
-        assert not poll_condition(lambda: try_put_object(cloud, next(keys), INLINE_BODY), 60)
+        assert [key for key in keys if try_put_object(cloud, key, INLINE_BODY)] == []
 
 
-@mark_issue("recoding continues after a full disk, and keeps the incomplete successor of every block")
 def test_recoding_that_cannot_finish_leaves_few_files(tmp_path):
     object_count, files_per_successor = 6, 11
     with start_cloud(tmp_path, node_count=12) as cloud, ExitStack() as stack:
@@ -122,11 +171,17 @@ def test_recoding_that_cannot_finish_leaves_few_files(tmp_path):
         def count_new_files():
             return sum(path.name not in narrow_names for node in nodes for path in list_block_paths(node))
 
-        assert not poll_condition(lambda: count_new_files() > 2 * files_per_successor, 120)
+        def count_failed_passes():
+            return sum(
+                Path(node["log_file"]).read_text().count("not all recoded yet: the disk is full") for node in nodes
+            )
+
+        wait_until(lambda: count_failed_passes() >= 5, "the recoding has failed five times", 120)
+
+        assert count_new_files() <= 2 * files_per_successor
 
 
 @pytest.mark.slow
-@mark_issue("nothing compacts the index's database file")
 def test_store_accepts_data_after_the_small_objects_that_filled_it_are_deleted(tmp_path):
     directory = tmp_path / "cloud"
     with mount_memory_disk(directory), start_cloud(directory, node_count=1) as cloud:
@@ -135,15 +190,12 @@ def test_store_accepts_data_after_the_small_objects_that_filled_it_are_deleted(t
         set_free_space(directory, RESERVE_MIB - 57)
         wait_until(lambda: not try_put_object(cloud, "data/probe"), "the store refuses data")
 
-        for start in range(0, len(keys), 1000):
-            objects = [{"Key": key} for key in keys[start : start + 1000]]
-            cloud.create_client().delete_objects(Bucket=cloud.bucket, Delete={"Objects": objects})
+        delete_objects(cloud, keys)
 
         assert poll_condition(lambda: try_put_object(cloud, "data/probe"), 20)
 
 
 @pytest.mark.slow
-@mark_issue("the old rows, the snapshot's file and the new rows need disk space at the same time")
 def test_index_node_catches_up_on_a_disk_with_space_for_the_missed_writes(tmp_path):
     disk_path = tmp_path / "index-2"
     with mount_memory_disk(disk_path), start_cloud(tmp_path, node_count=3) as cloud:
@@ -164,3 +216,36 @@ def test_index_node_catches_up_on_a_disk_with_space_for_the_missed_writes(tmp_pa
             has_exited = poll_condition(lambda: not get_process_state(node["pid"]), 30)
 
             assert not has_exited, Path(node["log_file"]).read_text().splitlines()[-1]
+
+
+@pytest.mark.slow
+def test_objects_are_deleted_on_a_disk_without_a_free_byte(tmp_path):
+    directory = tmp_path / "cloud"
+    with mount_memory_disk(directory), start_cloud(directory, node_count=3) as cloud:
+        kept_key, *keys = put_inline_objects(cloud, "", 1500)
+        fill_disk(directory)
+        wait_until(lambda: not try_put_object(cloud, "data/probe"), "the store refuses data")
+
+        delete_objects(cloud, keys)
+
+        # Each replica had 86 MiB of bodies.
+        assert poll_condition(lambda: try_put_object(cloud, "data/probe"), 60)
+        assert (list_exited_nodes(cloud), read_objects(cloud, [kept_key])) == ([], [INLINE_BODY])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("system_calls", ["pwrite64", "fdatasync"])
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_index_nodes_continue_after_their_disks_returned_enospc(tmp_path, system_calls, node_count):
+    with start_cloud(tmp_path, node_count=node_count) as cloud:
+        keys = put_inline_objects(cloud, "before", 100)
+
+        with ExitStack() as stack:
+            for node in list_nodes(tmp_path, "index"):
+                stack.enter_context(inject_system_call_fault(node, system_calls, "error=ENOSPC"))
+            assert not try_put_object(cloud, "data/during")
+
+        wait_for_store(cloud)
+        keys += put_inline_objects(cloud, "after", 100)
+        assert list_exited_nodes(cloud) == []
+        assert set(read_objects(cloud, keys)) == {INLINE_BODY}

@@ -1,4 +1,4 @@
-"""Open bug in the report of an index group with two histories."""
+"""The report of an index group with two histories."""
 
 import os
 import re
@@ -26,7 +26,6 @@ def has_log_entry(node, marker):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it names each node whose loss would end the conflict")
 def test_conflict_over_an_uncommitted_entry_names_one_node(tmp_path):
     """Two nodes hold an uncommitted entry, and the third has an entry of a later leader at the same log index.
 

@@ -1,0 +1,70 @@
+//! Decides which writes a group accepts while its disks fill up.
+//!
+//! A write needs a quorum, so the group has the space level of its best quorum. One full disk among three is thus one
+//! failed replica: it passes the leadership on, and stops taking entries before the disk is exhausted.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use super::disk_space::SpaceLevel;
+use super::protocol::{Command, StoredBody};
+use super::raft_network::STATUS_TIMEOUT;
+use super::replica::Replica;
+use super::rows::{ObjectRecord, ReadRows, encode_object_key};
+use crate::error::{StoreError, StoreResult};
+use crate::object::Content;
+
+/// Clients commit a decision, such as a query's outcome or the expiry of versions, before they delete what it makes
+/// obsolete. So a body of up to this size may use the reserve, if its write is conditional or replaces an object.
+const MAX_RESERVE_BODY_SIZE: u64 = 16 << 10;
+const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Replica {
+    pub async fn check_group_space(&self, command: &Command) -> StoreResult<()> {
+        let is_admitted = match (command, self.get_group_space_level()) {
+            (_, SpaceLevel::Sufficient) => true,
+            (
+                Command::PutObject {
+                    name,
+                    body: StoredBody { size: ..=MAX_RESERVE_BODY_SIZE, content: Content::Inline(_), .. },
+                    condition,
+                    ..
+                },
+                SpaceLevel::Low,
+            ) => {
+                let (view, key) = (self.state_machine.get_view().await, encode_object_key(&name.bucket, &name.key));
+                condition.must_be_absent || view.read_row::<ObjectRecord>(&key)?.is_some()
+            }
+            (Command::PutObject { .. } | Command::PutPart { .. } | Command::CreateUpload { .. }, _) => false,
+            _ => true,
+        };
+        if is_admitted { Ok(()) } else { Err(StoreError::DiskFull) }
+    }
+
+    fn get_group_space_level(&self) -> SpaceLevel {
+        let mut levels = self.network.list_peer_space_levels();
+        levels.push(self.disk_space.get_level());
+        levels.sort_unstable();
+        levels[levels.len().saturating_sub(self.nodes.len() / 2 + 1)]
+    }
+
+    /// Pauses the replica while its space is critical and its peers are a quorum that has space.
+    pub async fn pause_while_full(&self) -> Infallible {
+        loop {
+            let mut is_paused = false;
+            if self.disk_space.get_level() == SpaceLevel::Critical && !self.raft.is_leader() {
+                let calls = self.list_peers().into_iter().map(|node| self.network.fetch_status(node, STATUS_TIMEOUT));
+                is_paused = try_join_all(calls).await.is_ok_and(|statuses| {
+                    let peers = statuses.iter().filter(|status| status.is_voting && !status.is_disk_stalled);
+                    peers.filter(|status| status.space_level > SpaceLevel::Critical).count() > self.nodes.len() / 2
+                });
+            }
+            self.is_paused.store(is_paused, Ordering::Relaxed);
+            sleep(PAUSE_CHECK_INTERVAL).await;
+        }
+    }
+}
