@@ -22,6 +22,8 @@ A copy knows the geometric mean of its predicted duration and its caller's, and 
 | Only a slow worker's copy invokes two more | 2.29 s | 3.69 s | 5.07 s | 1 | 13.6 s: its owner had only waited, and was not slow |
 | Also the copy of a waiting task, and two copies at once | 2.09 s | 3.21 s | 3.96 s | 0 | 4.8 s |
 
+With the final rules, the longest tail of seeds 0 to 399 is 4.02 s, and the test of three slow helpers passes with seven sets of seeds.
+
 **What failed.** With further copies for every waiting task, the only consumer of 15,000 commits got them too, and the query made 11.8 requests for each task instead of 9. A task without peers now gets none unless its worker is slow.
 
 **Cost.** One more invocation for each slow task that cannot be divided. A lost response now repeats a helper's work, at growing intervals.

@@ -20,6 +20,7 @@ The cost limit reserves a second of each call, since the excess was otherwise 2.
 
 **Cost.** A call of over 1.5 s sends one more GET every 1.5 s, and a PUT at least every 9.6 s instead of 30 s, or when it has unrecorded requests worth a second of a worker.
 
-**Left.** A call whose response is lost is charged its requests, but not its duration.
+**Left.** A call whose response is lost is charged its requests, but not its duration. With tasks of 6 s the report is still up to 5% low, for an unknown reason.
+So the test's bound of 2 s has little margin: one of two other sets of seeds gave 2.02 s. A larger `CALL_RESERVE_SECONDS` was not tried.
 
 **Tests.** The last five of `waves.rs` in the simulation; `tests/faults/test_task_calls.py`.
