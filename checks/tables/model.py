@@ -429,7 +429,9 @@ def plan_parts(table: Table, order: Order) -> list[Part]:
             units.append(units.pop() | files if min(days) <= last_day else files)
             last_day = max(last_day, *days)
     parts = (Part(unit, order, table.select_deleted_rows(unit)) for unit in units if list_days(unit))
-    return [part for part in parts if part not in table.parts | table.promoted_parts]
+    # A promoted file that a part has in another order must be sorted again.
+    scanned_parts = table.parts | {part for part in table.promoted_parts if part.sources <= table.list_unsorted_files()}
+    return [part for part in parts if part not in scanned_parts]
 
 
 def add_part(table: Table, part: Part) -> Table | None:

@@ -15,6 +15,6 @@
 The vendor gained integer and text days beside epoch times and times since midnight. Its operator always partitions by the day, so only `tests/tables/test_encoded_days.py` covers ADM6.
 
 **Errors of the checks** that longer runs showed: a copy with another ETag is recognized by its size, a partition whose rows are all deleted may be refused,
-and the operator must not replace a day by a correction whose rows are all cancelled, since it then accepts nothing.
+a promoted file is sorted again after a part had it in another order, and the operator must not replace a day by a correction whose rows are all cancelled, since it then accepts nothing.
 
 **Still permitted.** Either outcome where the answer depends on merged ranges, on an order by `price`, or on an order that a fault left unknown.
