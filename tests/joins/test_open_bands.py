@@ -3,6 +3,8 @@
 import pyarrow as pa
 import pytest
 
+from tests.support.parquet_files import add_files
+
 CONDITIONS = [
     "p >= low AND (p < high OR high IS NULL)",
     "(low IS NULL OR low < p) AND (high IS NULL OR high >= p)",
@@ -37,3 +39,11 @@ def test_many_intervals_with_an_open_end_are_not_compared_with_each_point(cloud)
         JOIN (SELECT i * 10 AS start_ts, nullif(i * 10 + 10, 2000000) AS end_ts FROM range(200000) r(i))
         ON ts >= start_ts AND (ts < end_ts OR end_ts IS NULL)"""
     assert cloud.run_query(sql).table.to_pylist() == [{"n": 2_000_000}]
+
+
+def test_earlier_operand_of_or_guards_a_cast_in_a_band(cloud, tmp_path):
+    columns = {"n": [1, 2, 3], "is_open": [True] * 3, "text": ["1", "none", "3"]}
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": columns})
+    sql = "SELECT count(*) AS pair_count FROM t a JOIN t b ON b.n >= a.n AND (a.is_open OR b.text::BIGINT < a.n + 2)"
+    process = cloud.run_command("query", sql, check=False)
+    assert process.stdout == "pair_count\n6\n", process.stderr

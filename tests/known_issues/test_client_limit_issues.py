@@ -50,21 +50,6 @@ def test_statement_with_hundreds_of_columns_is_planned(cloud, tmp_path, name):
     assert process.returncode == 0, process.stderr
 
 
-@mark_issue("the plan is encoded recursively, which overflows the stack")
-def test_longest_permitted_chain_of_set_operations_does_not_abort_the_client(cloud, tmp_path):
-    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"n": range(10)}})
-    sql = " EXCEPT ".join(f"SELECT n + {offset} FROM t" for offset in range(999))
-    assert_succeeded_or_refused(run_limited_query(cloud, sql, "--dry-run", "--timeout=10m"))
-
-
-@mark_issue("only the depth of a type is limited, not the number of its fields")
-def test_struct_type_that_doubles_at_each_level_does_not_abort_the_client(cloud):
-    sql = "SELECT range AS pair FROM range(3)"
-    for _ in range(40):
-        sql = f"SELECT {{'low': pair, 'high': pair}} AS pair FROM ({sql})"
-    assert_succeeded_or_refused(run_limited_query(cloud, sql, "--dry-run", "--timeout=10m", cpu_seconds=3))
-
-
 @mark_issue("columns are not limited, and the Parquet writer allocates 74 kB for each")
 def test_local_csv_file_with_very_many_columns_does_not_abort_the_client(cloud, tmp_path):
     path, column_count = tmp_path / "wide.csv", 100_000

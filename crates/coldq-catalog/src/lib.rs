@@ -24,7 +24,7 @@ pub use deadline::Deadline;
 pub use encoding::{decode_arrays, encode_arrays};
 pub use error::{CatalogError, Result, SchemaConflict, format_day_hint};
 pub use footers::bounds::{RawBounds, decode_bounds};
-pub use footers::footer::{ChunkLocation, FileIndex, read_footer};
+pub use footers::footer::{ChunkLocation, FileIndex, is_dictionary_encoding, read_footer};
 pub use footers::index_stage::{PinnedObject, create_index_schema, index_object, plan_object_stage, run_index_task};
 pub use footers::layout::{FileColumn, FileLayout};
 pub use footers::ranges::{FetchedRanges, ObjectReader, RangePolicy, clip_ranges, merge_ranges};

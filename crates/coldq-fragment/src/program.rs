@@ -191,6 +191,7 @@ struct NodeEncoder<'a> {
 
 impl NodeEncoder<'_> {
     /// Appends the records of `plan` and returns the index of its root.
+    #[recursive::recursive]
     fn encode_tree(&self, plan: &Plan) -> Result<usize> {
         let Some(codec) = find_codec(self.codecs, plan.name()) else {
             let node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(plan), EXTENSION_CODEC, self)

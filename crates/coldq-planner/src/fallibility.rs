@@ -1,7 +1,11 @@
 //! Which calls may be evaluated on rows that a condition excludes, because no row makes them fail.
 
+use coldq_fragment::Expression;
 use coldq_functions::types::find_common_type;
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Schema, TimeUnit};
+use datafusion::error::Result;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::Literal;
 
 #[rustfmt::skip]
 const INFALLIBLE_KERNELS: &[&str] = &[
@@ -36,4 +40,12 @@ pub(crate) fn can_kernel_fail(
         _ if PARAMETERIZED_KERNELS.contains(&kernel) => !has_constant_parameters,
         _ => !INFALLIBLE_KERNELS.contains(&kernel),
     }
+}
+
+/// Returns true if `expression` itself, whatever its arguments do, is a call that can fail.
+pub(crate) fn can_call_fail(expression: &Expression, schema: &Schema) -> Result<bool> {
+    let Some(call) = expression.downcast_ref::<ScalarFunctionExpr>() else { return Ok(false) };
+    let Some((value, parameters)) = call.args().split_first() else { return Ok(false) };
+    let has_constant_parameters = parameters.iter().all(|parameter| parameter.is::<Literal>());
+    Ok(can_kernel_fail(call.name(), &value.data_type(schema)?, has_constant_parameters, call.return_type()))
 }

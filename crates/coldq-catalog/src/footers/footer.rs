@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use parquet::basic::{ColumnOrder, CompressionCodec, SortOrder, Type as PhysicalType};
+use parquet::basic::{ColumnOrder, CompressionCodec, Encoding, SortOrder, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, RowGroupMetaData};
@@ -189,10 +189,18 @@ fn index_column(
     Ok(entry)
 }
 
-/// Estimates the entries of a chunk's dictionary page from its compressed size.
+pub fn is_dictionary_encoding(encoding: Encoding) -> bool {
+    matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY)
+}
+
+/// Estimates the entries of a chunk's dictionary page from its compressed size. Returns `None` if the dictionary has
+/// overflowed, so that later pages hold their values.
 fn estimate_dictionary_length(chunk: &ColumnChunkMetaData) -> Option<u64> {
     const PAGE_HEADER_BYTES: u64 = 14;
     let dictionary_offset = chunk.dictionary_page_offset().filter(|&offset| offset > 0)?;
+    if chunk.page_encoding_stats_mask().is_some_and(|encodings| !encodings.encodings().all(is_dictionary_encoding)) {
+        return None;
+    }
     let page_bytes = u64::try_from(chunk.data_page_offset().checked_sub(dictionary_offset)?).ok()?;
     let entry_bytes = if chunk.column_type() == PhysicalType::INT32 { 4 } else { 8 };
     let compression_ratio = if chunk.compression_codec() == CompressionCodec::UNCOMPRESSED { 1 } else { 2 };

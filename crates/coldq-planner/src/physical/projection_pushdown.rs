@@ -14,7 +14,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
@@ -22,7 +22,7 @@ use datafusion::physical_plan::joins::NestedLoopJoinExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use itertools::Itertools;
 
-use crate::fallibility::can_kernel_fail;
+use crate::fallibility::can_call_fail;
 
 #[derive(Debug)]
 pub(super) struct PushDownSafeProjections;
@@ -34,13 +34,6 @@ struct Position {
     is_conditional: bool,
     /// It is below an operand of `AND`, `OR` or `CASE` other than the first.
     is_guarded: bool,
-}
-
-fn can_call_fail(expression: &Expression, filter: &JoinFilter) -> Result<bool> {
-    let Some(call) = expression.downcast_ref::<ScalarFunctionExpr>() else { return Ok(false) };
-    let Some((value, parameters)) = call.args().split_first() else { return Ok(false) };
-    let has_constant_parameters = parameters.iter().all(|parameter| parameter.is::<Literal>());
-    Ok(can_kernel_fail(call.name(), &value.data_type(filter.schema())?, has_constant_parameters, call.return_type()))
 }
 
 /// Appends `marker` to the arguments of each call that can fail and is both conditional and guarded.
@@ -63,7 +56,7 @@ fn add_markers(node: Expression, position: Position, filter: &JoinFilter, marker
         add_markers(Arc::clone(child), position, filter, marker)
     };
     let mut children: Vec<_> = node.children().into_iter().enumerate().map(rewrite_child).try_collect()?;
-    if is_protected && can_call_fail(&node, filter)? {
+    if is_protected && can_call_fail(&node, filter.schema())? {
         children.push(Arc::clone(marker));
     }
     node.with_new_children(children)

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use coldq_catalog::{ChunkLocation, RangePolicy, describe_row_groups, merge_ranges};
+use coldq_catalog::{ChunkLocation, RangePolicy, describe_row_groups, is_dictionary_encoding, merge_ranges};
 use datafusion::error::Result;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,12 +30,10 @@ pub struct RowGroupSummary {
 
 /// Returns the length of the dictionary page with which `chunk` starts, if every data page is known to use it.
 fn find_complete_dictionary(chunk: &ColumnChunkMetaData) -> Option<u64> {
-    let uses_dictionary =
-        |encoding: Encoding| matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY);
     // Without page statistics, `PLAIN` may be the encoding of the dictionary page or of a data page. `RLE` is for levels.
     let is_complete = match chunk.page_encoding_stats_mask() {
-        Some(data_encodings) => data_encodings.encodings().all(uses_dictionary),
-        None => chunk.encodings().all(|encoding| uses_dictionary(encoding) || encoding == Encoding::RLE),
+        Some(data_encodings) => data_encodings.encodings().all(is_dictionary_encoding),
+        None => chunk.encodings().all(|encoding| is_dictionary_encoding(encoding) || encoding == Encoding::RLE),
     };
     let offset = chunk.dictionary_page_offset().filter(|&offset| offset > 0 && is_complete)?;
     let length =

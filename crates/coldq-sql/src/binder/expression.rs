@@ -18,13 +18,18 @@ const MAX_EXPRESSION_SIZE: usize = 100_000;
 const MAX_COMPARED_FIELD_COUNT: usize = 100;
 /// Arrow's IPC reader, with which workers decode plans and rows, refuses a deeper type.
 const MAX_TYPE_DEPTH: usize = 60;
+/// A struct of two copies of its input doubles at each level. This is twice the most columns of a `SELECT`.
+const MAX_TYPE_FIELD_COUNT: usize = 10_000;
 
-fn measure_depth(data_type: &DataType) -> usize {
-    match data_type {
-        DataType::List(field) | DataType::Map(field, _) => 1 + measure_depth(field.data_type()),
-        DataType::Struct(fields) => 1 + fields.iter().map(|field| measure_depth(field.data_type())).max().unwrap_or(0),
-        _ => 0,
-    }
+/// Returns the levels of nesting, and the number of fields at all levels.
+fn measure_type(data_type: &DataType) -> (usize, usize) {
+    let fields = match data_type {
+        DataType::List(field) | DataType::Map(field, _) => std::slice::from_ref(field),
+        DataType::Struct(fields) => &fields[..],
+        _ => return (0, 0),
+    };
+    let sizes = fields.iter().map(|field| measure_type(field.data_type()));
+    sizes.fold((1, fields.len()), |total, (depth, field_count)| (total.0.max(1 + depth), total.1 + field_count))
 }
 
 /// What happens when an operation on constants fails while it is bound.
@@ -130,7 +135,9 @@ impl Scope<'_, '_> {
         if node_count > MAX_EXPRESSION_SIZE {
             return plan_err!("an expression exceeds the limit of {MAX_EXPRESSION_SIZE} operations and values");
         }
-        check_count("levels of nesting in a type", measure_depth(&value.data_type), MAX_TYPE_DEPTH)?;
+        let (type_depth, field_count) = measure_type(&value.data_type);
+        check_count("levels of nesting in a type", type_depth, MAX_TYPE_DEPTH)?;
+        check_count("fields in a type", field_count, MAX_TYPE_FIELD_COUNT)?;
         self.replace_negated_key(expr, self.replace_computed_key(Some(expr), value)?)
     }
 

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use coldq_fragment::Expression;
 use coldq_operators::cells::create_time_literal;
 use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, IsNullExpr, Literal, lit};
 use datafusion::physical_plan::joins::utils::JoinFilter;
 
 use super::bind_operand;
 use crate::columns::get_column_index;
+use crate::fallibility::can_call_fail;
 
 /// Returns the lesser and the greater operand of an inequality.
 fn split_inequality(expression: &Expression) -> Option<[&Expression; 2]> {
@@ -44,6 +46,8 @@ pub(super) fn close_open_bound(
         let is_open = match bind_operand(operand, filter)?.0 == tested_side {
             true => Arc::clone(test),
             false if conjuncts.iter().any(rejects_null) => return Some(Arc::clone(operand)),
+            // The test may be what keeps a row from this operand, and it is no column of the operand's side.
+            false if operand.exists(|node| can_call_fail(node, filter.schema())).ok()? => return None,
             false => Arc::new(IsNullExpr::new(Arc::clone(operand))),
         };
         let data_type = operand.data_type(filter.schema()).ok()?;

@@ -1,0 +1,18 @@
+"""Small statements at the stated limits, whose plans or types are very large."""
+
+from tests.support.limited_clients import run_limited_query
+from tests.support.parquet_files import add_files
+
+
+def test_longest_permitted_chain_of_set_operations_succeeds(cloud, tmp_path):
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"n": range(10)}})
+    sql = " EXCEPT ".join(f"SELECT n + {min(index, 1)} AS n FROM t" for index in range(999))
+    assert cloud.run_query(sql, timeout_seconds=600).table.to_pylist() == [{"n": 0}]
+
+
+def test_struct_type_that_doubles_at_each_level_is_refused(cloud):
+    sql = "SELECT range AS pair FROM range(3)"
+    for _ in range(40):
+        sql = f"SELECT {{'low': pair, 'high': pair}} AS pair FROM ({sql})"
+    process = run_limited_query(cloud, sql, "--dry-run", "--timeout=10m", cpu_seconds=10)
+    assert "exceeds the limit of 10000 fields in a type" in process.stderr
