@@ -1,8 +1,8 @@
 //! Lets wide queries start in the order of their arrival while the cloud is overloaded.
 //!
 //! Queries that share cores, concurrency slots or a prefix's request rate all get slower, and then time out together.
-//! So each wide query has a **ticket** in one scratch prefix, which its client renews. The ticket is **blocking** while
-//! the query waits, starts, or finds its workers contended. A query starts once few older tickets are blocking.
+//! So each wide query has a **ticket** in one scratch prefix, which its client renews with the query's [`Weight`]. A query
+//! starts once the older tickets weigh little.
 //!
 //! A query that cannot read the queue starts. See `journal/admission.md`.
 
@@ -36,11 +36,26 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// After this part of its timeout, a query starts if it is near the head of the queue, and is otherwise refused. If all
 /// started then, none would end.
 const MAX_WAIT_FRACTION: f64 = 0.8;
+const MAX_LATE_PREDECESSOR_COUNT: u32 = 4;
 /// Workers that wait for their input are never contended, so this is less than half.
 const MIN_CONTENDED_WORKER_FRACTION: f64 = 0.25;
 const MIN_THROTTLED_REQUEST_FRACTION: f64 = 0.05;
-/// Any other ticket is empty, so a LIST shows which are blocking.
-const BLOCKING_BODY: Bytes = Bytes::from_static(b"1");
+
+/// The size of a ticket, so that a LIST shows it.
+#[derive(Clone, Copy)]
+enum Weight {
+    Uncontended = 0,
+    /// Its workers wait for cores, or for a prefix's request rate.
+    Contended = 1,
+    /// It lacks concurrency slots, of which look-ups need some, or it has not run long enough to know.
+    Full = 2,
+}
+
+impl Weight {
+    fn encode_ticket(self) -> Bytes {
+        vec![0; self as usize].into()
+    }
+}
 
 pub fn locate_queue(deployment: &Deployment) -> ObjectLocation {
     let prefix = deployment.locate_scratch_prefix(0);
@@ -77,10 +92,11 @@ async fn wait_for_predecessors(
 ) {
     let count_predecessors = async || {
         let tickets = list_tickets(platform, deployment).await.ok()?;
-        let older_count = tickets.iter().filter(|ticket| ticket.key > location.key && ticket.size > 0).count() as u32;
-        Some((older_count + 1).saturating_sub(policy.max_contended_query_count))
+        let older_weight: u64 =
+            tickets.iter().filter(|ticket| ticket.key > location.key).map(|ticket| ticket.size).sum();
+        Some(older_weight.saturating_sub(policy.max_contended_query_count.into()).div_ceil(Weight::Full as u64) as u32)
     };
-    let renew_ticket = async || platform.write_object(location, &[BLOCKING_BODY]).await.ok();
+    let renew_ticket = async || platform.write_object(location, &[Weight::Full.encode_ticket()]).await.ok();
     let first_count = async { *predecessor_count = count_predecessors().await.unwrap_or(0) };
     timeout(FIRST_REQUEST_TIMEOUT, join(first_count, renew_ticket())).await.ok();
     let mut renewal_time = Instant::now();
@@ -115,7 +131,7 @@ pub async fn wait_for_admission(
     let wait = wait_for_predecessors(&platform, deployment, policy, &location, &mut predecessor_count);
     let failure = if request.interrupt.run_until_cancelled(timeout(max_wait, wait)).await.is_none() {
         create_cancellation()
-    } else if predecessor_count > policy.max_contended_query_count {
+    } else if predecessor_count > MAX_LATE_PREDECESSOR_COUNT {
         let message = format!(
             "the query was not started, because the cloud is overloaded: after {max_wait:.1?}, {predecessor_count} \
              older queries still had to start or end; run it again, or raise the timeout"
@@ -139,37 +155,38 @@ impl Query {
     /// Renews the query's ticket, if it has one, until the query has ended. Scratch cleanup deletes it.
     pub async fn hold_ticket(&self) {
         let Some(location) = self.plan.locate_ticket() else { return };
-        let mut is_blocking = true;
+        let mut weight = Weight::Full;
         let renew_ticket = async {
             while self.get_age() < MAX_BLOCKING_AGE {
                 sleep(RENEWAL_INTERVAL).await;
-                if let Ok(Ok(is_contended)) = timeout(RENEWAL_INTERVAL, self.check_is_contended()).await {
-                    is_blocking = is_contended;
+                if let Ok(Ok(measured_weight)) = timeout(RENEWAL_INTERVAL, self.measure_weight()).await {
+                    weight = measured_weight;
                 }
-                let body = if is_blocking { BLOCKING_BODY } else { Bytes::new() };
-                self.scratch.write_object(&location, vec![body]).await.ok();
+                self.scratch.write_object(&location, vec![weight.encode_ticket()]).await.ok();
             }
         };
         self.ended.run_until_cancelled(renew_ticket).await;
     }
 
-    /// Returns true if the workers lack cores, slots or requests. It also does while too few queries run for one to wait,
-    /// which saves the census.
-    async fn check_is_contended(&self) -> Result<bool, CloudError> {
-        let ticket_count = list_tickets(&self.platform, &self.plan.deployment).await?.len();
-        if ticket_count <= self.plan.policy.max_contended_query_count as usize
+    /// Takes no census while too few queries run for the next one to wait.
+    async fn measure_weight(&self) -> Result<Weight, CloudError> {
+        let ticket_count = list_tickets(&self.platform, &self.plan.deployment).await?.len() as u32;
+        if ticket_count * Weight::Full as u32 <= self.plan.policy.max_contended_query_count
             || self.is_launch_throttled.load(Ordering::Relaxed)
         {
-            return Ok(true);
+            return Ok(Weight::Full);
         }
         let census = take_census(self, &list_query(self).await?).await?;
         let workers = &census.running_workers;
+        if workers.iter().any(|(_, body)| body.is_launch_throttled) {
+            return Ok(Weight::Full);
+        }
         let is_contended =
             |heartbeat| self.find_recent_progress(heartbeat).is_none_or(|progress| progress.is_contended);
         let contended_count = workers.iter().filter(|(heartbeat, _)| is_contended(heartbeat)).count();
         let request_count = census.usage.read_request_count + census.usage.write_request_count;
-        Ok(contended_count as f64 >= workers.len() as f64 * MIN_CONTENDED_WORKER_FRACTION
-            || workers.iter().any(|(_, body)| body.is_launch_throttled)
-            || census.usage.throttled_request_count as f64 > request_count as f64 * MIN_THROTTLED_REQUEST_FRACTION)
+        let is_contended = contended_count as f64 >= workers.len() as f64 * MIN_CONTENDED_WORKER_FRACTION
+            || census.usage.throttled_request_count as f64 > request_count as f64 * MIN_THROTTLED_REQUEST_FRACTION;
+        Ok(if is_contended { Weight::Contended } else { Weight::Uncontended })
     }
 }

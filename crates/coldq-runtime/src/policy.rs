@@ -30,7 +30,7 @@ pub struct Policy {
     /// Replaces the query's limit of running tasks, and leaves its plan as wide. This gains nothing. Tests set it to run
     /// small tables in waves: see `journal/waves.md`.
     pub max_running_task_count: Option<u32>,
-    /// A wide query starts once fewer older ones wait or are contended. With 0, none waits. See `journal/admission.md`.
+    /// A wide query starts once at most this many older ones are contended. With 0, none waits. See `journal/admission.md`.
     pub max_contended_query_count: u32,
 }
 
@@ -46,7 +46,7 @@ impl Default for Policy {
             invokes_twins: true,
             max_resident_count: MAX_WORKER_COUNT,
             max_running_task_count: None,
-            max_contended_query_count: 4,
+            max_contended_query_count: 8,
         }
     }
 }
