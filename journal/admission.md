@@ -14,7 +14,8 @@ All queries launched at once, and shared the cores. Large ones then reached thei
 | **A queue of tickets in the store, in which only contended queries hold others back** | Merged |
 
 A query with 32 or more tasks in a stage stores a ticket and lists the others at the same time, so it waits for one round trip of about 55 ms (from the profile), and pays for two requests and two more each second.
-Its ticket stops blocking when a census shows that under a quarter of its workers wait for cores, none met a 429, and under 5% of its requests got a 503. The census is taken only while more than four tickets exist.
+It starts once the older tickets weigh 8 or less. A ticket weighs 2 until its query has run for a second, and after a 429. It weighs 1 if a census shows that a quarter of its workers wait for cores, or that 5% of its requests got a 503, and otherwise 0.
+The census is taken only while more than four tickets exist. The first version had no weights, and a limit on the number of blocking tickets.
 Tickets expire by the store's clock, so a killed client holds the queue for 6 s. The query has no record while it waits, and its wait shows as planning time.
 
 ## Measurements
@@ -33,7 +34,19 @@ The bill is the stand-ins' metering. Every answer equals the first run's.
 | 40 | 8 | 1 | 36.4; 56.8 s | 86 s | $1.88 |
 
 The remaining failures are a lack of capacity. Narrow queries pass the queue, so soon all forty analysts wait with a wide one, and those need about 60 s together.
-A higher limit slows the narrow ones, which delays the later arrivals. [The run on 240 machines](limits-on-240-machines.md) has the full size.
+A higher limit slows the narrow ones, which delays the later arrivals.
+
+The same on 240 machines with the real data. The target is no failure with forty analysts, at 1.5 times the bill of eight:
+
+| Analysts | Rule | Failed | p50; p95 | Total time | Bill |
+|---|---|---|---|---|---|
+| 8 | 4 blocking tickets | 0 | 9.3; 17.6 s | 100 s | $3.36 |
+| 40 | 4 | 8 | 43.8; 57.3 s | 91 s | $3.27 |
+| 40 | 8 | 0 | 40.2; 52.0 s | 87 s | $4.99 |
+| 40 | **Weights,** after two machines were destroyed | **1** | 42.0; 54.8 s | 90 s | $5.15 |
+
+Four is cheaper, but leaves cores idle. Eight keeps them busy, but eight queries hold 24 slots with their coordinators alone, and look-ups then starve under a small concurrency limit. The weights give about eight in the first case and five in the second.
+Eight analysts were not timed with the weights, or without a queue on these machines. They almost never wait with them, so their bill should be that of no queue.
 
 Simulated (`measure-scenarios lookups-4`, two or three runs), with 24 slots and forty analysts whose queries need 104 s together:
 
@@ -46,7 +59,7 @@ Simulated (`measure-scenarios lookups-4`, two or three runs), with 24 slots and 
 
 ## What failed
 
-- **Starting every query after three quarters of its timeout.** They then all started together, and stopped those that ran. Now only the next four do, and the others are refused.
+- **Starting every query after three quarters of its timeout.** They then all started together, and stopped those that ran. Now only those with at most four predecessors do, and the others are refused.
 - **Blocking for a whole minute.** The five steps of one `table optimize` ran for 56 to 75 s, and would have blocked the whole queue.
 - **A ticket for every simulated query.** Its requests change all random draws, and six tests failed on their new schedules, one of them for a ticket that `gc` left. Only `admission.rs` and the scenarios join the queue there.
   One of those schedules is a lead: a killed client and transient Invoke errors left a query without an outcome (K28).
