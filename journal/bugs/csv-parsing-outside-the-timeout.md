@@ -1,7 +1,9 @@
-# `--timeout` does not cover the reading of a `--table` file
+# Local tables delayed the timeout and Ctrl-C, and a wide one aborted the client
 
-- Found by: an independent model tester of the core.
-- Symptom: with a CSV file of 5 million rows, a timeout of 1 s gave its error after 20.7 s, on busy cores.
-- Cause: the file is read once, with blocking calls, before the first statement's deadline starts.
-- Open, without an attempt: counting that time would fail commands with large files that succeed today under the default timeout.
-- Test: `test_timeout_covers_the_reading_of_a_local_table` in `tests/known_issues/test_startup_issues.py`.
+- Found by: an independent model tester of the core (K45), and the models that tested clients (CLI15) and limits (LIM9).
+- Symptom: a FIFO in `--table` hung the command. With a frame of 1.2 GB, a timeout of 1 s took effect after 18 to 20 s. A CSV file of 200,000 columns aborted the client.
+- Cause: the files were read with blocking calls before the deadline started. A table was encoded without an await point. The Parquet writer allocates 74 kB for each column.
+- Fix: a thread reads the files while the statement waits for it, its timeout or Ctrl-C. The reads are serialized, so that an abandoned one cannot take a part of a FIFO's text.
+  The encoding yields after each 8,192 rows. A local table may have 16,384 columns.
+- Cost: a file whose reading takes longer than the timeout now fails its statement.
+- Tests: `tests/client/test_local_table_limits.py`.

@@ -2,6 +2,7 @@
 
 from decimal import Decimal
 
+import pandas
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -26,3 +27,21 @@ def test_list_parameter_that_mixes_maps_and_lists_is_refused(connection):
     values = [pa.scalar([]), pa.scalar([("k", 1)], pa.map_(pa.string(), pa.int64()))]
     with pytest.raises(TypeError, match="mixes maps and lists"):
         connection.sql("SELECT ?", [values])
+
+
+def test_pandas_series_of_maps_is_a_list_of_maps(connection):
+    map_type = pa.map_(pa.string(), pa.struct({"b": pa.int64()}))
+    maps = pandas.Series([[("k", {"b": 2})], None], dtype=pandas.ArrowDtype(map_type))
+    assert connection.sql("SELECT $1[1]['k'].b, $1[2] IS NULL", [maps]).to_rows() == [(2, True)]
+
+
+def test_zone_of_a_naive_timestamp_does_not_depend_on_its_last_digits(connection):
+    times = pandas.to_datetime(["2026-01-05 10:00:00.123456000", "2026-01-05 10:00:00.123456001"])
+    for time in times:
+        result = connection.sql("SELECT epoch_ns(?::TIMESTAMPTZ_NS)", [time], time_zone="America/New_York")
+        assert result.to_rows() == [(time.tz_localize("America/New_York").value,)]
+
+
+def test_naive_timestamp_in_nanoseconds_is_compared_with_a_distant_date(connection):
+    sql = "SELECT count(*) FROM (VALUES (DATE '9999-12-31'), (DATE '2026-01-05')) t(valid_to) WHERE valid_to >= ?"
+    assert connection.sql(sql, [pandas.Timestamp("2026-01-05 10:00").as_unit("ns")]).to_rows() == [(1,)]

@@ -1,21 +1,8 @@
 """Known issues at the start of a command."""
 
-import os
-import subprocess
-
 import pytest
 
-from harness.process import CommandError, build_environment, get_binary_path
-
-
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the file is read before the deadline starts")
-def test_timeout_covers_the_reading_of_a_local_table(cloud, tmp_path):
-    os.mkfifo(tmp_path / "rows.csv")
-    command = [get_binary_path(), "query", "--timeout", "1s", "--table", f"t={tmp_path}/rows.csv", "FROM t"]
-    process = subprocess.run(
-        command, env=build_environment(cloud.variables), capture_output=True, text=True, timeout=5, check=False
-    )
-    assert "timeout of 1s" in process.stderr
+from harness.process import CommandError
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="the label could be a zone or PM")

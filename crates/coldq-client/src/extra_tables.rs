@@ -12,7 +12,9 @@ use coldq_catalog::{
     CatalogError, DatasetVersion, Deadline, ReadSet, SchemaOptions, index_objects, index_urls, map_footers,
 };
 use coldq_csv::CsvTable;
-use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, SubstitutedType, convert_batch, get_table_schema};
+use coldq_encoding::{
+    ExchangeError, ResultFile, ResultFileWriter, SubstitutedType, convert_batch, get_table_schema, list_leaf_types,
+};
 use coldq_functions::kernels::calendar::Zone;
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
@@ -30,6 +32,10 @@ use crate::{ClientError, Connection, QueryOptions, QueryWatcher, Result};
 pub(crate) const RESULT_TABLE_PREFIX: &str = "result_";
 /// Larger data belongs in the catalog. At the client's link speed this is a few seconds of compressed rows.
 pub const MAX_LOCAL_TABLE_BYTES: usize = 2 << 30;
+/// The Parquet writer allocates 74 kB for each column, or for each leaf of a nested one.
+const MAX_LOCAL_COLUMN_COUNT: usize = 16_384;
+/// A timeout or an interruption takes effect between two slices of a local table.
+const ENCODED_SLICE_ROW_COUNT: usize = 8192;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Concurrent uploads share the link. At the first file's rate they take this long, which is within any PUT's timeout.
 const UPLOAD_WINDOW: Duration = Duration::from_secs(8);
@@ -81,32 +87,41 @@ impl LocalTable {
         Self { name, contents: LocalContents::ParquetFile(file_bytes) }
     }
 
-    fn encode_files(&self, schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Vec<ResultFile>> {
+    async fn encode_files(&self, schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Vec<ResultFile>> {
         let create_error = |cause: String| ClientError::InvalidTable { name: self.name.clone(), cause };
         if let Some(field) =
             schema.flattened_fields().iter().find(|field| matches!(field.data_type(), DataType::Union(..)))
         {
             return Err(create_error(format!("column `{}` has a union type, which Parquet lacks", field.name())));
         }
+        let column_count: usize = schema.fields().iter().map(|field| list_leaf_types(field.data_type()).len()).sum();
+        if column_count > MAX_LOCAL_COLUMN_COUNT {
+            return Err(create_error(format!(
+                "it has {column_count} columns, and the limit is {MAX_LOCAL_COLUMN_COUNT}"
+            )));
+        }
         let columns = batches.iter().flat_map(RecordBatch::columns);
         let byte_count: usize = columns.map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
         if byte_count > MAX_LOCAL_TABLE_BYTES {
             return Err(create_error(format!("it has {byte_count} bytes, and the limit is {MAX_LOCAL_TABLE_BYTES}")));
         }
-        let encode_batches = || -> std::result::Result<_, ExchangeError> {
-            let mut writer = ResultFileWriter::new(schema.clone());
-            let mut files: Vec<_> = batches
-                .iter()
-                .map(|batch| writer.write_batch(&convert_batch(batch, schema)?))
-                .flatten_ok()
-                .try_collect()?;
+        let encode_batches = async {
+            let (mut writer, mut files) = (ResultFileWriter::new(schema.clone()), Vec::new());
+            for batch in batches {
+                let batch = convert_batch(batch, schema)?;
+                for offset in (0..batch.num_rows()).step_by(ENCODED_SLICE_ROW_COUNT) {
+                    let row_count = ENCODED_SLICE_ROW_COUNT.min(batch.num_rows() - offset);
+                    files.extend(writer.write_batch(&batch.slice(offset, row_count))?);
+                    tokio::task::yield_now().await;
+                }
+            }
             files.extend(writer.finish()?);
             if files.is_empty() {
                 files.push(ResultFileWriter::encode_empty_file(schema)?);
             }
             Ok(files)
         };
-        encode_batches().map_err(|error| create_error(error.to_string()))
+        encode_batches.await.map_err(|error: ExchangeError| create_error(error.to_string()))
     }
 }
 
@@ -293,7 +308,8 @@ impl Connection {
                 }
                 LocalContents::Rows(schema, batches) => {
                     let schema = get_table_schema(schema);
-                    let files = table.encode_files(&schema, batches)?.into_iter().map(|file| file.bytes).collect();
+                    let files =
+                        table.encode_files(&schema, batches).await?.into_iter().map(|file| file.bytes).collect();
                     let objects = self.upload_files(files, uploads).await?;
                     self.open_files(table.name, objects.into_iter().map(|(location, _)| location).collect(), schema)
                         .await?

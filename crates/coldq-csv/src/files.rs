@@ -30,6 +30,13 @@ impl CsvFile {
     }
 }
 
+pub(crate) fn refuse_archived_files<'a>(files: impl Iterator<Item = &'a CsvFile>) -> Result<(), CatalogError> {
+    let mut archived_files = files.filter(|file| file.storage_class == StorageClass::Archived).peekable();
+    let Some(&first_file) = archived_files.peek() else { return Ok(()) };
+    let entries = archived_files.map(|file| (file.location.key.as_str(), file.size));
+    CatalogError::refuse_archived_files(&first_file.location.bucket, entries)
+}
+
 pub(crate) type ChunkStream = BoxStream<'static, Result<Bytes, CatalogError>>;
 
 /// Streams each of `ranges` in chunks of `chunk_bytes` and a shorter last one, with `request_count` requests ahead.

@@ -3,13 +3,19 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, RecordBatch};
 use coldq_catalog::{TableColumn, infer_partitions};
 use coldq_functions::row_order::VirtualColumn;
-use datafusion::common::ScalarValue;
+use datafusion::catalog::Session;
+use datafusion::common::cast::as_boolean_array;
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr_rewriter::unnormalize_col;
+use itertools::Itertools;
 
 use crate::files::CsvFile;
 use crate::format::{Column, Notation};
+use crate::ranges::FileRange;
 
 const ADVICE: &str = "pass `hive_partitioning = false` to read_csv to ignore the directories";
 
@@ -38,4 +44,35 @@ pub(crate) fn add_partition_columns(columns: &mut Vec<Column>, files: &[Arc<CsvF
 pub(crate) fn repeat_directory_value(column: &Column, file: &CsvFile, row_count: usize) -> Result<ArrayRef> {
     let value = create_table_column(column).parse_constant(&file.location.key)?;
     Ok(ScalarValue::try_from_array(&value, 0)?.to_array_of_size(row_count)?)
+}
+
+fn list_partition_columns(columns: &[Column]) -> impl Iterator<Item = &Column> {
+    columns.iter().filter(|column| matches!(column.notation, Notation::Directory))
+}
+
+/// Returns true if the directories of a file decide `filter` for all its rows.
+pub(crate) fn is_partition_filter(filter: &Expr, columns: &[Column]) -> bool {
+    let is_partition = |name: &str| list_partition_columns(columns).any(|column| column.name == name);
+    let references = filter.column_refs();
+    !references.is_empty() && !filter.is_volatile() && references.iter().all(|column| is_partition(&column.name))
+}
+
+/// Returns the `ranges` of the files for which `filter`, which [`is_partition_filter`], is true.
+pub(crate) fn select_ranges(
+    session: &dyn Session,
+    ranges: &[FileRange],
+    columns: &[Column],
+    filter: &Expr,
+) -> Result<Vec<FileRange>> {
+    let read_column = |column: &Column| -> Result<_> {
+        let arrays: Vec<_> = ranges.iter().map(|range| repeat_directory_value(column, &range.file, 1)).try_collect()?;
+        Ok((column.name.clone(), arrow::compute::concat(&arrays.iter().map(AsRef::as_ref).collect_vec())?, true))
+    };
+    let arrays: Vec<_> = list_partition_columns(columns).map(read_column).try_collect()?;
+    let batch = RecordBatch::try_from_iter_with_nullable(arrays)?;
+    let predicate =
+        session.create_physical_expr(unnormalize_col(filter.clone()), &DFSchema::try_from(batch.schema())?)?;
+    let matches = predicate.evaluate(&batch)?.into_array(ranges.len())?;
+    let selected = ranges.iter().zip(as_boolean_array(&matches)?).filter(|(_, is_match)| *is_match == Some(true));
+    Ok(selected.map(|(range, _)| range.clone()).collect())
 }

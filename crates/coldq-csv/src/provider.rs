@@ -8,22 +8,22 @@ use anyhow::{Context, Result, ensure};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore};
+use coldq_aws::{ObjectLocation, ObjectStore, StorageClass};
 use coldq_catalog::CatalogError;
 use coldq_fragment::{Operator, Plan};
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Statistics;
 use datafusion::common::stats::Precision;
-use datafusion::logical_expr::{Expr, TableType};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 
-use crate::files::{CsvFile, fetch_chunks, list_files};
+use crate::files::{CsvFile, fetch_chunks, list_files, refuse_archived_files};
 use crate::format::Format;
 use crate::inference::{Sample, infer_format};
-use crate::partitions::add_partition_columns;
+use crate::partitions::{add_partition_columns, is_partition_filter, select_ranges};
 use crate::ranges::{FileRange, TextStatistics};
 use crate::text::{BLOCK_BYTES, TextReader, count_line_ends};
 use crate::{Compression, CsvOptions, CsvScan};
@@ -88,15 +88,26 @@ impl CsvTable {
     /// Pins the files that `urls`, which is not empty, name now, and infers what `options` leave open.
     pub async fn open(store: &Arc<dyn ObjectStore>, urls: &[ObjectLocation], options: &CsvOptions) -> Result<Self> {
         let listings = urls.iter().map(|url| list_files(store.as_ref(), url, options));
-        let files = try_join_all(listings.collect_vec()).await?.concat();
+        let mut files = try_join_all(listings.collect_vec()).await?.concat();
+        // Spark writes such a file for a partition without rows. It would be no use in the sample.
+        let is_empty = |file: &Arc<CsvFile>| file.size == 0 && file.compression == Compression::None;
+        if options.trailer.is_none() && !files.iter().all(is_empty) {
+            files.retain(|file| !is_empty(file));
+        }
         ensure!(
             files.len() <= MAX_FILE_COUNT,
             "read_csv reads at most {MAX_FILE_COUNT} files, but {} match",
             files.len()
         );
-        let sample_count = files.len().min(MAX_SAMPLED_FILE_COUNT);
-        let sampled_files =
-            (0..sample_count).map(|index| &files[index * (files.len() - 1) / (sample_count - 1).max(1)]).collect_vec();
+        // A filter may exclude the archived files.
+        let readable_files = files.iter().filter(|file| file.storage_class != StorageClass::Archived).collect_vec();
+        if readable_files.is_empty() {
+            refuse_archived_files(files.iter().map(Arc::as_ref))?;
+        }
+        let sample_count = readable_files.len().min(MAX_SAMPLED_FILE_COUNT);
+        let sampled_files = (0..sample_count)
+            .map(|index| readable_files[index * (readable_files.len() - 1) / (sample_count - 1).max(1)])
+            .collect_vec();
         let reads = (sampled_files.iter())
             .map(|file| read_sample(store, file, options.skipped_line_count, SAMPLE_BYTES / sample_count));
         let readers = try_join_all(reads.collect_vec()).await?;
@@ -115,7 +126,15 @@ impl CsvTable {
         let ranges = (0..).zip(files).map(|(file_index, file)| FileRange { bytes: 0..file.size, file, file_index });
         let (format, store) = (Arc::new(format), Arc::clone(store));
         Ok(Self {
-            scan: CsvScan { schema, format, ranges: ranges.collect(), statistics, store, counters: Arc::default() },
+            scan: CsvScan {
+                schema,
+                format,
+                ranges: ranges.collect(),
+                limit: None,
+                statistics,
+                store,
+                counters: Arc::default(),
+            },
         })
     }
 }
@@ -148,19 +167,38 @@ impl TableProvider for CsvTable {
         Some(Statistics::new_unknown(&self.scan.schema).with_num_rows(row_count))
     }
 
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> datafusion::error::Result<Vec<TableProviderFilterPushDown>> {
+        let classify_filter = |filter: &&Expr| match is_partition_filter(filter, &self.scan.format.columns) {
+            true => TableProviderFilterPushDown::Inexact,
+            false => TableProviderFilterPushDown::Unsupported,
+        };
+        Ok(filters.iter().map(classify_filter).collect())
+    }
+
     async fn scan(
         &self,
-        _: &dyn Session,
+        session: &dyn Session,
         projection: Option<&[usize]>,
-        _: &[Expr],
-        _: Option<usize>,
+        filters: &[Expr],
+        limit: Option<usize>,
     ) -> datafusion::error::Result<Plan> {
         let schema =
             projection.map_or_else(|| Ok(self.schema()), |indices| self.scan.schema.project(indices).map(Arc::new))?;
         let mut format = Format::clone(&self.scan.format);
         let indices = projection.map_or_else(|| (0..format.columns.len()).collect(), <[usize]>::to_vec);
         format.columns = indices.iter().filter_map(|&index| format.columns.get(index).cloned()).collect();
-        CsvScan { schema, format: Arc::new(format), ..self.scan.clone() }.into_plan(Vec::new())
+        let mut ranges = Arc::clone(&self.scan.ranges);
+        for filter in filters {
+            // A filter that fails for one file may be guarded by another. The plan above the scan has all of them.
+            if let Ok(selected_ranges) = select_ranges(session, &ranges, &self.scan.format.columns, filter) {
+                ranges = selected_ranges.into();
+            }
+        }
+        let limit = limit.filter(|_| filters.is_empty());
+        CsvScan { schema, format: Arc::new(format), ranges, limit, ..self.scan.clone() }.into_plan(Vec::new())
     }
 }
 

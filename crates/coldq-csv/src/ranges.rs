@@ -59,6 +59,12 @@ impl FileRange {
         (0..unit_count).map(move |index| Self { bytes: get_start(index)..get_start(index + 1), ..self.clone() })
     }
 
+    /// Returns the parts in which a task fetches the range.
+    pub fn list_chunks(&self, chunk_bytes: u64) -> impl Iterator<Item = Self> {
+        let starts = self.bytes.clone().step_by(chunk_bytes as usize);
+        starts.map(move |start| Self { bytes: start..self.bytes.end.min(start + chunk_bytes), ..self.clone() })
+    }
+
     pub async fn align_to_records(self, store: &dyn ObjectStore, delimiter: u8) -> Result<Self, CatalogError> {
         let find_start = |offset| find_record_start(store, &self.file, offset, delimiter);
         let (start, end) = futures::try_join!(find_start(self.bytes.start), find_start(self.bytes.end))?;

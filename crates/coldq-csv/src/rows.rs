@@ -105,6 +105,10 @@ impl RowSplitter {
         text: &'a str,
         is_last_block: bool,
     ) -> Result<Rows<'a>, LineError> {
+        // A file without text has no rows that a header could name.
+        if self.is_at_file_start && is_last_block && text.is_empty() && layout.skipped_line_count == 0 {
+            self.expects_header = false;
+        }
         let has_delimiter_line =
             std::mem::take(&mut self.is_at_file_start) && parse_delimiter_line(text) == Some(layout.delimiter);
         let start = if has_delimiter_line { measure_line(text.as_bytes()) } else { 0 };

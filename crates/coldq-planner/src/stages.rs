@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use coldq_csv::CsvScan;
 use coldq_fragment::{ExchangeInput, Operator, OutputPlan, Plan, Routing, encode_program};
 use coldq_operators::BufferRows;
 use coldq_protocol::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
@@ -207,6 +208,7 @@ impl StageDraft {
         for output in &self.outputs {
             output.plan.apply(|node| {
                 node.downcast_ref().map_or(Ok(()), TableScanExec::refuse_archived_files)?;
+                CsvScan::find_in(node).map_or(Ok(()), CsvScan::refuse_archived_files)?;
                 Ok(TreeNodeRecursion::Continue)
             })?;
         }

@@ -160,6 +160,10 @@ impl Connection {
         self.session.fail_transaction(get_caller());
     }
 
+    fn mark_closed(&self) {
+        self.session.mark_closed();
+    }
+
     /// Rolls back the transaction of any thread.
     fn discard_transaction(&self, py: Python) -> PyResult<()> {
         // A forked process may close the connection, but cannot use its runtime.

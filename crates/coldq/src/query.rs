@@ -5,7 +5,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use coldq_client::{
     ClientError, Connection, DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, QueryId, QueryOptions, QueryReport,
@@ -13,6 +13,9 @@ use coldq_client::{
 };
 use datafusion::common::ScalarValue;
 use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 use crate::local_table::read_local_table;
 use crate::output::{OutputArgs, check_file_is_writable, write_file};
@@ -166,6 +169,32 @@ impl QuerySettings {
             self.local_tables.iter().map(|(name, path)| read_local_table(name, path.as_ref())).try_collect()?;
         Ok(options)
     }
+
+    /// Is [`Self::create_options`] for a statement that starts at `start_time`. Its timeout and `interrupt` cover the
+    /// reading of the local tables, which may block, as on a FIFO.
+    pub async fn load_options(&self, start_time: Instant, interrupt: CancellationToken) -> Result<QueryOptions> {
+        /// An abandoned read and the next one must not each get a part of a FIFO's text.
+        static READ_LOCK: Mutex<()> = Mutex::new(());
+        if self.local_tables.is_empty() {
+            return Ok(QueryOptions { start_time: Some(start_time), ..self.create_options()? });
+        }
+        let (settings, (sender, receiver)) = (self.clone(), oneshot::channel());
+        // A runtime would wait for a blocking task when it shuts down.
+        std::thread::Builder::new().spawn(move || {
+            let _guard = READ_LOCK.lock();
+            if !sender.is_closed() {
+                drop(sender.send(settings.create_options()));
+            }
+        })?;
+        let timeout = self.timeout.unwrap_or(DEFAULT_TIMEOUT);
+        tokio::select! {
+            options = receiver => Ok(QueryOptions { start_time: Some(start_time), ..options?? }),
+            () = interrupt.cancelled() => Err(ClientError::PlanningInterrupted.into()),
+            () = tokio::time::sleep(timeout.saturating_sub(start_time.elapsed())) => {
+                Err(anyhow!(ClientError::PlanningTimeout(timeout)).context("cannot read the files of --table"))
+            }
+        }
+    }
 }
 
 impl ReportArgs {
@@ -229,9 +258,12 @@ fn measure_startup_time() -> Option<Duration> {
 pub async fn run_query_command(args: QueryArgs) -> Result<()> {
     let startup_time = measure_startup_time().unwrap_or_default();
     let sql = args.read_sql()?;
-    let mut options = QueryOptions { is_detached: args.detach, ..args.settings.create_options()? };
     // The kernel's figures include those of a program that has replaced itself with this one.
-    options.start_time = Instant::now().checked_sub(startup_time.min(options.timeout / 3).min(MAX_STARTUP_TIME));
+    let startup_time = startup_time.min(args.settings.timeout.unwrap_or(DEFAULT_TIMEOUT) / 3).min(MAX_STARTUP_TIME);
+    let start_time = Instant::now().checked_sub(startup_time).unwrap_or_else(Instant::now);
+    // Without a listener, Ctrl-C ends the process.
+    let options = args.settings.load_options(start_time, CancellationToken::new()).await?;
+    let options = QueryOptions { is_detached: args.detach, ..options };
     let session = Session::for_one_text(Connection::from_environment()?);
     if !args.detach && !args.dry_run {
         let listener = InterruptListener::start()?;

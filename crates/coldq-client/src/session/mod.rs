@@ -12,6 +12,7 @@ pub(crate) mod transaction;
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::ThreadId;
 use std::time::Instant;
 
@@ -57,6 +58,7 @@ pub struct Session {
     keeps_transactions: bool,
     /// The open transaction of a lone `BEGIN`. Any other belongs to its text alone.
     transaction: Mutex<Option<Arc<Transaction>>>,
+    is_closed: AtomicBool,
 }
 
 /// What a statement needs to run its queries.
@@ -213,6 +215,7 @@ impl Session {
             has_local_table_precedence: false,
             keeps_transactions: false,
             transaction: Mutex::default(),
+            is_closed: AtomicBool::new(false),
         }
     }
 
@@ -234,6 +237,11 @@ impl Session {
     /// Later statements read `table` until it is dropped or replaced. It replaces any temporary relation of its name.
     pub fn register_table(&self, table: LocalTable) {
         self.edit_all_definitions(move |definitions| definitions.register_table(table.clone()));
+    }
+
+    /// Makes later texts fail. Call it before the transaction is discarded, so that no text of it commits by itself.
+    pub fn mark_closed(&self) {
+        self.is_closed.store(true, Ordering::SeqCst);
     }
 
     pub fn get_connection(&self) -> &Connection {
@@ -334,6 +342,9 @@ impl Session {
     /// Runs the statements in order up to the first error, and returns the last one's output. Only that may be a query.
     pub async fn run_text(&self, sql: &str, options: &QueryOptions, watcher: &QueryWatcher) -> Result<StatementOutput> {
         let transaction = self.find_transaction(options.caller)?.inspect(|transaction| transaction.start_text());
+        if self.is_closed.load(Ordering::SeqCst) {
+            return Err(ClientError::Planning("the connection is closed".into()));
+        }
         let mut options = options.clone();
         let sql = number_text_parameters(sql, &mut options)?;
         let commands = parse_text(&sql)?;

@@ -1,7 +1,9 @@
 //! `COPY ... TO 's3://...'`: one query writes the files, and a second one uploads those that the first committed.
 
+use arrow::datatypes::{FieldRef, Schema};
 use coldq_aws::{CloudErrorKind, ObjectLocation, draw_system_random};
 use coldq_catalog::{PinnedObject, find_enclosing_logs};
+use coldq_encoding::{SubstitutedType, get_substituted_types};
 use coldq_protocol::Usage;
 use coldq_sql::{CopyTo, quote_name};
 use coldq_write::{FileSink, MAX_JOINED_FILE_BYTES, Publication, WrittenFile, decode_uploaded_parts, plan_publication};
@@ -40,6 +42,12 @@ impl Destination {
         };
         Ok(files.iter().enumerate().map(assign_file).collect())
     }
+}
+
+fn find_zoned_time_column<'a>(schema: &Schema, names: &'a [String]) -> Option<&'a String> {
+    let has_zoned_time = |field: &FieldRef| get_substituted_types(field).contains(&Some(SubstitutedType::ZonedTime));
+    let zoned_fields = schema.fields().iter().filter(|field| has_zoned_time(field)).collect_vec();
+    names.iter().find(|name| zoned_fields.iter().any(|field| field.name().eq_ignore_ascii_case(name)))
 }
 
 impl StatementContext<'_> {
@@ -87,6 +95,13 @@ impl StatementContext<'_> {
             .get_reading_connection()
             .prepare_query(&sql, &preserve_row_order(&self.options), None, Some(&sink), self.watcher)
             .await?;
+        if let Some(name) = find_zoned_time_column(&statement.get_row_schema(), &copy.partition_columns) {
+            statement.discard_statement().await;
+            return Err(destination.create_error(&format!(
+                "partition column `{name}` is a TIME WITH TIME ZONE, which cannot be converted to the text of a \
+                 directory; cast it to TIME"
+            )));
+        }
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
         let mut commit = self.export_files(&copy, &destination, &mut write).await;
         // An export that returns the store's error has left nothing, and the staged files serve its new uploads.

@@ -12,7 +12,7 @@ use arrow::datatypes::SchemaRef;
 use coldq_aws::ObjectStore;
 use coldq_fragment::{
     BatchStream, DecodeContext, EncodeContext, Operator, Plan, ScanCounters, create_plan_properties, decode_record,
-    encode_record,
+    encode_record, wrap_task_error,
 };
 use coldq_functions::kernels::calendar::Zone;
 use coldq_functions::row_order::VirtualColumn;
@@ -24,8 +24,9 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalSortExpr};
 use datafusion::physical_plan::PlanProperties;
 use itertools::Itertools;
 
-use self::reader::{CHUNK_BYTES, read_batches};
+use self::reader::{CHUNK_BYTES, REQUEST_COUNT, read_batches};
 use crate::Compression;
+use crate::files::refuse_archived_files;
 use crate::format::{Column, Format, Layout, Notation};
 use crate::ranges::{FileRange, TextStatistics, divide_ranges};
 
@@ -34,6 +35,10 @@ const SPLIT_SECONDS_PER_BYTE: f64 = 2e-9;
 const DECOMPRESSION_SECONDS_PER_BYTE: f64 = 2e-9;
 const CONVERSION_SECONDS_PER_VALUE: f64 = 8e-9;
 
+/// Under a limit, the scan has at most this many tasks if the rows take at most this many requests of each.
+const MAX_LIMIT_TASK_COUNT: usize = 16;
+const MAX_LIMIT_REQUEST_COUNT: usize = 64;
+
 #[derive(Debug, Clone)]
 pub struct CsvScan {
     pub(crate) schema: SchemaRef,
@@ -41,6 +46,8 @@ pub struct CsvScan {
     pub(crate) format: Arc<Format>,
     /// On the client those of all tasks, and on a worker its own.
     pub(crate) ranges: Arc<[FileRange]>,
+    /// The plan above the scan stops each task after this many rows. Only the client's estimates read it.
+    pub(crate) limit: Option<usize>,
     pub(crate) statistics: TextStatistics,
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) counters: Arc<ScanCounters>,
@@ -89,6 +96,37 @@ impl CsvScan {
                 .compute_retrieval_dollars(range.count_bytes().div_ceil(CHUNK_BYTES), range.count_bytes())
         };
         self.ranges.iter().map(estimate_dollars).sum()
+    }
+
+    /// Under a small limit, returns the number of tasks, and a scan of the bytes that they are expected to fetch.
+    pub fn estimate_limited_scan(&self) -> Option<(u32, Self)> {
+        let (text_bytes, statistics) = (self.limit? as f64 * self.statistics.bytes_per_row, self.statistics);
+        let task_count = self.count_units().min(MAX_LIMIT_TASK_COUNT) as u32;
+        let mut fetched_ranges = Vec::new();
+        for task_ranges in divide_ranges(&self.ranges, task_count, statistics) {
+            // A task is `REQUEST_COUNT` requests ahead of its rows.
+            let (mut missing_bytes, mut request_count, mut spare_count) = (text_bytes, 0, REQUEST_COUNT);
+            for chunk in task_ranges.iter().flat_map(|range| range.list_chunks(CHUNK_BYTES)) {
+                if missing_bytes > 0.0 {
+                    missing_bytes -= chunk.estimate_text_bytes(statistics);
+                    request_count += 1;
+                } else if spare_count > 0 {
+                    spare_count -= 1;
+                } else {
+                    break;
+                }
+                if request_count > MAX_LIMIT_REQUEST_COUNT {
+                    return None;
+                }
+                fetched_ranges.push(chunk);
+            }
+        }
+        Some((task_count, Self { ranges: fetched_ranges.into(), limit: None, ..self.clone() }))
+    }
+
+    pub fn refuse_archived_files(&self) -> Result<()> {
+        let files = self.ranges.iter().map(|range| range.file.as_ref());
+        refuse_archived_files(files).map_err(|error| wrap_task_error(error.into()))
     }
 
     /// Returns the column by which the rows strictly ascend, within and across tasks, if the scan emits it.
@@ -159,6 +197,7 @@ impl Operator for CsvScan {
             format: Arc::new(Format { layout, columns: columns.collect() }),
             schema,
             ranges: ranges.into(),
+            limit: None,
             statistics,
             store: Arc::clone(&context.environment.store),
             counters: Arc::clone(&context.environment.scan_counters),

@@ -27,7 +27,7 @@ use crate::text::{LineError, TextReader, add_preceding_lines, count_line_ends};
 
 pub(super) const CHUNK_BYTES: u64 = 2 << 20;
 /// 16 MiB in flight fill a link of 90 MB/s at a latency of up to 180 ms.
-const REQUEST_COUNT: usize = 8;
+pub(super) const REQUEST_COUNT: usize = 8;
 /// A file may have 64 TiB of text, and a table 131,072 files.
 const OFFSET_BIT_COUNT: u32 = 46;
 /// To number the line of an error, a task fetches the earlier ranges of its file, which for this many bytes takes 12 s.

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use coldq_encoding::parse_uuid;
 use datafusion::arrow::array::{ArrayRef, AsArray, UInt64Array};
 use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type};
+use datafusion::arrow::datatypes::{
+    DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, Time64MicrosecondType, TimeUnit,
+};
 use datafusion::common::{Result, not_impl_err};
 
 use super::{Evaluate, canonicalize_nan, relabel_array};
@@ -15,14 +18,44 @@ const NULL_HASH: u64 = 0xBF58_476D_1CE4_E5B9;
 /// DuckDB holds a decimal of up to this precision in 32 bits or fewer.
 const MAX_SHORT_PRECISION: u8 = 9;
 
-pub(super) const KERNELS: &[(&str, Evaluate)] = &[("hash", |arguments| {
-    let mut hashes = hash_values(&arguments.get_array(0)?)?;
-    for index in 1..arguments.get_count() {
-        let pairs = hashes.iter_mut().zip(hash_values(&arguments.get_array(index)?)?);
-        pairs.for_each(|(hash, next_hash)| *hash = mix_once(*hash) ^ next_hash);
+/// The offset `+00` as DuckDB encodes it, in seconds. It hashes the time plus this, above 24 bits with this.
+const ENCODED_UTC_OFFSET: i64 = 16 * 3600 - 1;
+
+pub(super) const KERNELS: &[(&str, Evaluate)] = &[
+    ("hash", |arguments| combine_hashes(arguments.get_arrays()?.iter().map(hash_values))),
+    // The first argument has `1` for each other one that is a UUID or a zoned time, and otherwise `0`.
+    ("hash_substitutes", |arguments| {
+        let hash_argument = |(index, flag): (usize, char)| {
+            let values = arguments.get_array(index + 1)?;
+            if flag == '1' { hash_substitutes(&values) } else { hash_values(&values) }
+        };
+        combine_hashes(arguments.get_constant_string(0)?.chars().enumerate().map(hash_argument))
+    }),
+];
+
+fn combine_hashes(mut columns: impl Iterator<Item = Result<Vec<u64>>>) -> Result<ArrayRef> {
+    let mut hashes = columns.next().transpose()?.unwrap_or_default();
+    for column in columns {
+        hashes.iter_mut().zip(column?).for_each(|(hash, next_hash)| *hash = mix_once(*hash) ^ next_hash);
     }
     Ok(Arc::new(UInt64Array::from(hashes)))
-})];
+}
+
+/// DuckDB holds a UUID as an integer of 128 bits with an inverted sign, and a zoned time as microseconds and an offset.
+fn hash_substitutes(values: &ArrayRef) -> Result<Vec<u64>> {
+    if let Some(texts) = values.as_string_view_opt() {
+        let hash_text = |text: &str| match parse_uuid(text).map(|bytes| u128::from_be_bytes(bytes) ^ 1 << 127) {
+            Some(number) => hash_word(number as u64) ^ hash_word((number >> 64) as u64),
+            None => hash_word(fold_bytes(text.as_bytes())),
+        };
+        return Ok(texts.iter().map(|text| text.map_or(NULL_HASH, hash_text)).collect());
+    }
+    let times = cast(values, &DataType::Time64(TimeUnit::Microsecond))?;
+    let hash_time = |microseconds: i64| {
+        hash_word(((microseconds + ENCODED_UTC_OFFSET * 1_000_000) << 24 | ENCODED_UTC_OFFSET) as u64)
+    };
+    Ok(times.as_primitive::<Time64MicrosecondType>().iter().map(|time| time.map_or(NULL_HASH, hash_time)).collect())
+}
 
 fn mix_once(word: u64) -> u64 {
     (word ^ word >> 32).wrapping_mul(MULTIPLIER)

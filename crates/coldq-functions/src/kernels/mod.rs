@@ -100,7 +100,8 @@ const COSTLY_KERNELS: &[&str] = &[
 const VOLATILE_KERNELS: &[&str] = &["random", "error"];
 
 /// Kernels whose arguments may have the type of a bare NULL.
-const UNTYPED_KERNELS: &[&str] = &["cast", "hash", "list_value", "list_position", "struct_pack", "sort_key"];
+const UNTYPED_KERNELS: &[&str] =
+    &["cast", "hash", "hash_substitutes", "list_value", "list_position", "struct_pack", "sort_key"];
 
 static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(|| {
     let tables = [

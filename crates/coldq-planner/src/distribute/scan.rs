@@ -110,6 +110,8 @@ pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
             let advices = summary.sort_advice.take().into_iter().chain(scan.find_sort_advice());
             summary.sort_advice = advices.max_by_key(|advice| advice.byte_count);
         } else if let Some(scan) = CsvScan::find_in(node) {
+            let limited_scan = scan.estimate_limited_scan();
+            let scan = limited_scan.as_ref().map_or(scan, |(_, scan)| scan);
             summary.byte_count += scan.get_byte_count();
             summary.retrieval_dollars += scan.estimate_retrieval_dollars();
             summary.largest_scan_seconds = summary.largest_scan_seconds.max(estimate_csv_scan_seconds(scan));
@@ -154,17 +156,20 @@ impl Distributor {
     }
 
     pub fn distribute_csv_scan(&self, node: &Plan, scan: &CsvScan, required: RequiredProperties) -> Relation {
+        let limited_scan = scan.estimate_limited_scan();
+        let scan = limited_scan.as_ref().map_or(scan, |(_, scan)| scan);
         let (row_count, scan_seconds, unit_count) =
             (scan.estimate_row_count(), estimate_csv_scan_seconds(scan), scan.count_units());
         let work_seconds = scan_seconds + unit_count as f64 * SECONDS_PER_SPLIT;
         let task_count = self
             .choose_reader_count(scan_seconds, work_seconds + row_count * required.seconds_per_row)
             .max(self.count_bounded_readers(scan.get_byte_count()));
+        let max_task_count = limited_scan.as_ref().map_or(unit_count as u32, |&(task_count, _)| task_count);
         Fragment {
             work_seconds,
             order: Vec::from_iter(scan.find_order()),
             is_splittable: true,
-            ..Fragment::new(Arc::clone(node), task_count.min(unit_count as u32), row_count)
+            ..Fragment::new(Arc::clone(node), task_count.min(max_task_count).max(1), row_count)
         }
         .into()
     }

@@ -57,6 +57,7 @@ class Connection:
     def close(self) -> None:
         """Rolls back an open transaction, and makes later statements fail, as DB-API requires."""
         self.is_closed = True
+        self._native.mark_closed()
         self._native.discard_transaction()
 
     def commit(self) -> None:

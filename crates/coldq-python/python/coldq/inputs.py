@@ -182,7 +182,9 @@ def unwrap_value(value: Any) -> Any:
             raise TypeError(f"the frame has {len(value.columns)} columns; pass one column, or use `tables`")
         return unwrap_value(value[value.columns[0]])
     if is_pandas_column(value):
-        return replace_nan(value.tolist())
+        # `tolist` would turn a map into a list of tuples.
+        is_nested = pa.types.is_nested(getattr(value.dtype, "pyarrow_dtype", pa.null()))
+        return list(pa.array(value)) if is_nested else replace_nan(value.tolist())
     if hasattr(value, "to_arrow") and hasattr(value, "dtype"):
         # Iterating over a Polars series would drop nanoseconds.
         value = value.to_arrow()
@@ -213,13 +215,19 @@ def convert_times(values: list[Any]) -> pa.Array:
             value if isinstance(value, datetime | None) else datetime.combine(value, time.min) for value in values
         ]
     for value in present_values:
-        if getattr(value, "nanosecond", 0) > 0:
+        if needs_nanosecond_type(value):
             return convert_timestamps(values, pa.timestamp("ns", pa.scalar(value).type.tz))
         if isinstance(value, timedelta) and getattr(value, "nanoseconds", 0) > 0:
             return pa.array(values, pa.duration("ns"))
     if any(map(is_distant_timestamp, present_values)):
         return convert_timestamps(values, pa.timestamp("us", "UTC" if any(has_zones) else None))
     return pa.array(values)
+
+
+def needs_nanosecond_type(value: Any) -> bool:
+    """A naive `pandas.Timestamp` gets the type of its unit, since the type decides the zone of a cast to an instant."""
+    is_naive = isinstance(value, datetime) and value.tzinfo is None
+    return (is_naive and getattr(value, "unit", "") == "ns") or getattr(value, "nanosecond", 0) > 0
 
 
 def is_distant_timestamp(value: Any) -> bool:

@@ -1,6 +1,8 @@
 //! Comparisons and conditionals. They use DataFusion's own expressions, which its optimizer and the scans understand.
 
-use coldq_functions::types::{BOOLEAN, HUGEINT, VARCHAR, format_type, get_decimal_shape, is_zoned};
+use coldq_functions::types::{
+    BOOLEAN, HUGEINT, TIMESTAMP, TIMESTAMP_NS, VARCHAR, format_type, get_decimal_shape, is_zoned,
+};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::Case;
@@ -69,21 +71,29 @@ impl Resolver {
         let common = self.find_comparison_type(operands).or_else(|error| {
             self.find_comparison_type(operands.iter().filter(|operand| operand.data_type != VARCHAR)).map_err(|_| error)
         })?;
-        let common = if common == DataType::Null { BOOLEAN } else { common };
+        let mut common = if common == DataType::Null { BOOLEAN } else { common };
         let mut variables = operands.iter().filter(|operand| operand.expr.as_literal().is_none());
         if let (Some(variable), None) = (variables.next(), variables.next())
             && self.is_lossless_cast(&variable.data_type, &common)
         {
-            let narrow_constant = |operand: &Typed| {
+            let narrow_constant = |operand: &Typed, target: &DataType| {
                 if operand.expr.as_literal().is_none() {
                     return Some(operand.expr.clone());
                 }
                 let widened = self.cast(operand, &common).ok()?;
-                let narrowed = self.cast(&widened, &variable.data_type).ok()?;
+                let narrowed = self.cast(&widened, target).ok()?;
                 (self.cast(&narrowed, &common).ok()? == widened).then_some(narrowed.expr)
             };
-            if let Some(narrowed) = operands.iter().map(narrow_constant).collect() {
+            if let Some(narrowed) =
+                operands.iter().map(|operand| narrow_constant(operand, &variable.data_type)).collect()
+            {
                 return Ok(narrowed);
+            }
+            // A date such as 9999-12-31 is no `TIMESTAMP_NS`.
+            if (&variable.data_type, &common) == (&DataType::Date32, &TIMESTAMP_NS)
+                && operands.iter().all(|operand| narrow_constant(operand, &TIMESTAMP).is_some())
+            {
+                common = TIMESTAMP;
             }
         }
         operands.iter().map(|operand| Ok(self.get_comparison_key(&self.cast(operand, &common)?)?.expr)).collect()

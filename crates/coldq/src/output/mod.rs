@@ -1,5 +1,6 @@
 //! Writes rows to stdout, or to a file that appears only when it is complete.
 
+mod arrow_file;
 mod descriptors;
 mod table;
 mod text;
@@ -17,12 +18,11 @@ use arrow::ipc::writer::FileWriter;
 use atomic_write_file::AtomicWriteFile;
 use clap::{Args, ValueEnum};
 use coldq_client::QueryResult;
-use coldq_encoding::{
-    ResultFileJoiner, ResultParquetWriter, convert_batch, get_portable_schema, get_substituted_types,
-};
+use coldq_encoding::{ResultFileJoiner, ResultParquetWriter, get_substituted_types};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
+use self::arrow_file::ArrowFileSchema;
 use self::descriptors::open_inherited_file;
 use crate::terminal::{LAYOUT_CHARACTERS, StdoutClosed, escape_control_characters};
 
@@ -144,10 +144,10 @@ impl OutputArgs {
                 Ok(writer.finish().map(drop)?)
             }
             OutputFormat::Arrow => {
-                let schema = get_portable_schema(&schema);
-                let mut writer = FileWriter::try_new(sink, &schema)?;
+                let file_schema = ArrowFileSchema::new(&schema)?;
+                let mut writer = FileWriter::try_new(sink, &file_schema.schema)?;
                 while let Some(batch) = batches.try_next().await? {
-                    writer.write(&convert_batch(&batch, &schema)?)?;
+                    writer.write(&file_schema.convert_rows(&batch)?)?;
                 }
                 Ok(writer.finish()?)
             }

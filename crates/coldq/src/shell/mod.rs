@@ -185,8 +185,9 @@ impl Shell {
         if reports.rows.output.is_none() {
             reports.rows = self.stdout_rows.clone();
         }
+        let options = self.settings.load_options(std::time::Instant::now(), listener.get_interrupt()).await?;
         // Otherwise each level of `.read` has this large future on the stack.
-        Box::pin(run_statement(&self.session, sql, self.settings.create_options()?, &reports, listener)).await.map(drop)
+        Box::pin(run_statement(&self.session, sql, options, &reports, listener)).await.map(drop)
     }
 
     async fn run_command(&mut self, line: &str, listener: &InterruptListener) -> Result<ControlFlow<()>> {

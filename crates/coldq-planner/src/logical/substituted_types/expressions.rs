@@ -214,6 +214,13 @@ impl Scope<'_> {
             (name, _) if BODY_KERNELS.contains(&name) => {
                 rewrite_body(&mut call, &types, &argument_marks, self.offset_checks)?
             }
+            ("hash", _) if argument_marks.iter().flatten().any(|mark| mark.get_stored_type().is_some()) => {
+                let is_substituted = |marks: &Marks| matches!(marks[..], [Mark::Uuid | Mark::ZonedTime(_)]);
+                let flags = argument_marks[..types.len() - 1].iter().map(is_substituted);
+                let mask = flags.map(|flag| if flag { '1' } else { '0' }).collect();
+                call.args.insert(0, lit(ScalarValue::Utf8View(Some(mask))));
+                return Ok((get_kernel("hash_substitutes")?.call(call.args), Marks::new()));
+            }
             // A key keeps the marks of the value that it encodes.
             ("nested_key" | "with_tie_breakers", _) => first_marks,
             (name, first_type) => {

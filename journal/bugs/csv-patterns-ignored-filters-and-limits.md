@@ -1,0 +1,11 @@
+# CSV patterns ignored filters and limits, and failed for empty or archived files
+
+- Found by: the model that tested input files, FIL5 to FIL8.
+- Symptom: `WHERE date = ..` read all days. `LIMIT 10` of 128 GB was priced as a whole scan, and refused. An archived file failed after the launch, and a file of zero bytes failed its pattern.
+- Cause: the provider ignored filters and limits, only Parquet scans were checked for archived files, and each file needed a header.
+- Fix: a filter on only directory columns is evaluated once for each file. It also stays above the scan, so one that fails for some file just excludes nothing.
+  Under a limit that takes at most 64 requests, the scan has at most 16 tasks, and is priced by what each fetches first. All files stay in the plan, since their row counts are unknown.
+  Archived files are left out of the sample, and refused if the scan has them. A file without text has no rows, unless `trailer` is set or it is a compressed file of zero bytes.
+- Not changed: the sample is read before the filters are known, so a bad file in it fails a query that excludes it.
+- Cost: a file that was cut to zero bytes is no longer detected without `trailer`, like one that was cut after any row.
+- Tests: `tests/csv/test_csv_patterns.py`.
