@@ -8,4 +8,4 @@
   Archived files are left out of the sample, and refused if the scan has them. A file without text has no rows, unless `trailer` is set or it is a compressed file of zero bytes.
 - Not changed: the sample is read before the filters are known, so a bad file in it fails a query that excludes it.
 - Cost: a file that was cut to zero bytes is no longer detected without `trailer`, like one that was cut after any row.
-- Tests: `tests/csv/test_csv_patterns.py`.
+- Tests: `tests/csv/test_csv_patterns.py`. The case of `test_read_csv.py` that expected an error for zero bytes now has a blank line.

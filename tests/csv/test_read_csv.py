@@ -158,7 +158,7 @@ def test_value_beyond_the_sample_must_fit_exactly(files, sampled_value, later_va
 @pytest.mark.parametrize(
     ("extension", "contents", "message"),
     [
-        ("", b"", "line 1 must name the columns"),
+        ("", b"\n", "line 2 must name the columns"),
         ("", b"v,k\na,1\n", "line 1 has the names `v,k`, but the first file has `k,v`"),
         ("", b'k,v\n1,"a\nb"\n2', "line 4 has 1 fields instead of 2: `2`"),
         ("", b"k,v\n1,a,b\n", "line 2 has 3 fields instead of 2: `1,a,b`"),
