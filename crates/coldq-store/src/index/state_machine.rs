@@ -76,7 +76,11 @@ struct Shared {
 
 impl StateMachine {
     pub fn open(path: &Path, damage: &DamageSignal, disk_space: Arc<DiskSpace>) -> anyhow::Result<Self> {
-        let file = VerifiedFile::open(path, damage.clone(), disk_space.clone())?;
+        let open_backend = |path: &Path| VerifiedFile::open(path, damage.clone(), disk_space.clone());
+        if !path.try_exists()? {
+            create_database(path, open_backend)?;
+        }
+        let file = open_backend(path)?;
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let database = builder.create_with_backend(file.clone()).map_err(|error| match error {
@@ -214,6 +218,17 @@ impl Shared {
         self.view.send_replace(Some(view.clone()));
         Ok((output, view))
     }
+}
+
+/// Creates an empty database under another name, and renames it. redb writes the magic number last, so a crash would
+/// leave a file at `path` that looks damaged.
+fn create_database(path: &Path, open_backend: impl FnOnce(&Path) -> io::Result<VerifiedFile>) -> anyhow::Result<()> {
+    let temporary_path = path.with_extension("new");
+    if temporary_path.try_exists()? {
+        fs::remove_file(&temporary_path)?;
+    }
+    drop(Database::builder().create_with_backend(open_backend(&temporary_path)?)?);
+    Ok(fs::rename(temporary_path, path)?)
 }
 
 pub fn get_applied_id_path(database_path: &Path) -> PathBuf {

@@ -53,6 +53,28 @@ async fn storage_passes_the_openraft_suite() {
     Suite::test_all(TemporaryStorage).await.unwrap();
 }
 
+#[test]
+fn database_file_is_absent_until_it_has_its_magic_number() {
+    for _ in 0..5 {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("state");
+        fs::write(path.with_extension("new"), [0; 4096]).unwrap();
+        std::thread::scope(|scope| {
+            let creation =
+                scope.spawn(|| drop(StateMachine::open(&path, &DamageSignal::default(), Arc::default()).unwrap()));
+            while !creation.is_finished() {
+                if let Ok(file) = fs::File::open(&path) {
+                    let mut magic_number = [0; 4];
+                    assert_eq!(file.read_at(&mut magic_number, 0).unwrap(), 4);
+                    assert_eq!(&magic_number, b"redb");
+                }
+                std::thread::yield_now();
+            }
+        });
+        assert!(!path.with_extension("new").exists());
+    }
+}
+
 fn create_entry(term: u64, index: u64, size: usize) -> EntryOf<RaftTypes> {
     let command = Arc::new(Command::DeleteBucket { bucket: "x".repeat(size) });
     let log_id = openraft::LogId::new(LeaderIdOf::<RaftTypes> { term: Term(term), node_id: 0 }, index);
