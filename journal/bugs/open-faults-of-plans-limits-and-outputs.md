@@ -1,8 +1,7 @@
 # Open faults of plans, input limits and outputs
 
-No fix has been attempted for these bugs. They were found by the models that tested limits (LIM), SQL, files (FIL), the AWS
-interfaces (AWS) and the clients (CLI, CON), and the causes are theirs. Each has a strict expected failure in
-`tests/known_issues/`. The default run omits those marked *slow*.
+No fix has been attempted for these bugs. They were found by the model that tested limits, and the causes are its own.
+Each has a strict expected failure in `tests/known_issues/`.
 
 | ID | Symptom | Cause | Test file |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-"""Known issues: a band aggregate that lists its pairs, and tied rows that stay in one task."""
+"""Known issues: band aggregates that list their pairs, and tied rows that stay in one task."""
 
 import pytest
 
@@ -18,4 +18,21 @@ def test_rows_that_tie_in_a_running_sum_are_shared_by_tasks(cloud, tmp_path):
     sizes = [100 if index % 4 else index for index in range(row_count)]
     cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"size": sizes}})
     stages = cloud.run_query("SELECT sum(size) OVER (ORDER BY size) FROM t", worker_count=8).statistics["stages"]
+    assert max(stage["max_task_output_row_count"] for stage in stages if "window" in stage["label"]) < row_count / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one input must have points")
+def test_aggregate_over_overlapping_intervals_lists_no_pairs(cloud):
+    rows = "(SELECT i AS low, i + i % 7 AS high FROM range(20000) r(i))"
+    sql = f"SELECT a.low, count(*) FROM {rows} a JOIN {rows} b ON b.low <= a.high AND b.high >= a.low GROUP BY 1"
+    assert "BandAggregateExec" in cloud.run_command("query", f"EXPLAIN {sql}").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later sort relies on ranges that divide no peers")
+def test_rows_that_tie_in_a_rank_are_shared_by_tasks_before_a_sort(cloud, tmp_path):
+    row_count = 200_000
+    sizes = [100 if index % 4 else index for index in range(row_count)]
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"size": sizes}})
+    sql = "SELECT size, rank() OVER (ORDER BY size) FROM t ORDER BY size"
+    stages = cloud.run_query(sql, worker_count=8).statistics["stages"]
     assert max(stage["max_task_output_row_count"] for stage in stages if "window" in stage["label"]) < row_count / 2

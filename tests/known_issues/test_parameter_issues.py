@@ -1,4 +1,4 @@
-"""Parameters that are refused."""
+"""Parameters that are refused or misread."""
 
 import subprocess
 import sys
@@ -19,3 +19,17 @@ def test_positional_parameter_in_a_rollup_key_is_accepted(cloud, package_path): 
     command = [sys.executable, "-c", SCRIPT]
     process = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     assert process.stdout == "5\n", process.stderr
+
+
+MIXED_UNIT_SCRIPT = """import coldq, pandas
+for unit in ["us", "ns"]:
+    time = pandas.Timestamp("2026-01-05 10:00").as_unit(unit)
+    print(coldq.connect().sql("SELECT epoch_ns(?::TIMESTAMPTZ_NS)", [time], time_zone="America/New_York").to_rows())"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the unit chooses between UTC and the session's zone")
+def test_zone_of_a_naive_timestamp_does_not_depend_on_its_unit(cloud, package_path):  # noqa: F811
+    environment = build_environment({**cloud.variables, "PYTHONPATH": str(package_path)})
+    output = subprocess.check_output([sys.executable, "-c", MIXED_UNIT_SCRIPT], env=environment, text=True)
+    microsecond_rows, nanosecond_rows = output.splitlines()
+    assert microsecond_rows == nanosecond_rows

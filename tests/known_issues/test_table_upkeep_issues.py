@@ -41,6 +41,16 @@ def test_redelivery_is_refused_if_only_a_load_time_is_known_to_be_a_time(cloud):
     assert table.add_files(check=False).returncode == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without `--day-column`, `ds=` is trusted as the day")
+def test_redelivery_in_the_directory_of_another_load_date_is_refused(cloud):
+    table = Table(cloud)
+    table.put_file("ds=2026-01-06/a.parquet", id=[1], ts=[datetime(2026, 1, 5)])
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    table.put_file("ds=2026-01-07/a.parquet", id=[1, 2], ts=[datetime(2026, 1, 5)] * 2)
+    assert table.add_files(check=False).returncode == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files of two days look the same")
 def test_correction_asks_about_its_unchanged_file_if_an_expiry_is_the_only_date(cloud):
     table = Table(cloud)
@@ -50,6 +60,17 @@ def test_correction_asks_about_its_unchanged_file_if_an_expiry_is_the_only_date(
     table.run_sql("DELETE FROM t")
     table.put_file("05-3.parquet", id=[1], expiry=[datetime(2026, 3, 20)])
     table.assert_refresh_fails("may belong", "t", f"--accept={table.url}/05-3.parquet")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="00:16:40 to 01:08:22 fit epoch milliseconds")
+def test_correction_asks_about_its_unchanged_file_if_all_times_of_day_fit_epoch_times(cloud):
+    table, minute_ns = Table(cloud), 60 * 10**9
+    for minute in (20, 40):
+        table.put_file(f"{minute}.parquet", id=[minute], ts=[minute * minute_ns])
+    table.add_files()
+    table.run_sql("DELETE FROM t")
+    table.put_file("40.parquet", id=[1], ts=[40 * minute_ns])
+    table.assert_refresh_fails("may belong", "t", f"--accept={table.url}/40.parquet")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the afternoon's file looks the same")

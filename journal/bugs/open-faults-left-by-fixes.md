@@ -1,0 +1,32 @@
+# Open faults that fixes left
+
+Each is a case that a fix does not cover. The linked note has the finder, the cause and the rejected options. The tests are strict expected failures in `tests/known_issues/`.
+
+| Note | Symptom | Test file |
+|---|---|---|
+| [ADM9](restored-backup-dropped-a-promoted-day.md) | A backup that is restored in place obeys a stored `--missing-files drop` | `test_backup_issues.py` |
+| [ADM2](gc-missed-backup-leases.md) | A denied listing counts as no backup lease | the same |
+| [ADM1](guesses-about-integer-times-removed-questions.md) | Times of day within 00:16:40 to 01:08:22 count as epoch times | `test_table_upkeep_issues.py` |
+| [Load dates](load-date-directory-hid-a-redelivery.md) | Without `--day-column`, `ds=` hides a redelivery | the same |
+| [Temporary tables](later-write-of-a-text-lost-an-insertion.md) | A write from one of an earlier call removes an insertion | `test_temporary_table_issues.py` |
+| [PYC5](naive-timestamp-zone-depended-on-its-digits.md) | Naive timestamps of different units get different zones | `test_parameter_issues.py` |
+| [PYC7](uuids-and-zoned-times-lost-their-type-in-outputs.md) | A UUID partition key is read back as text | `test_export_issues.py` |
+| [SPD1](asof-chains-overflow-and-exhaust-memory.md) | A timestamp without statistics overflows in a row that an inner ASOF join drops | `test_asof_chain_issues.py` |
+| [LIM14](tied-ranks-run-in-one-task.md) | Some tied rows stay in one task | `test_band_and_rank_issues.py` |
+| [SQL4, SQL5](bands-list-pairs-or-exhaust-memory.md) | Some band aggregates list their pairs | the same |
+| [FIL5](csv-patterns-ignored-filters-and-limits.md) | A malformed CSV file fails a query that excludes it | `test_csv_issues.py` |
+| [LIM9](csv-parsing-outside-the-timeout.md) | A local CSV file of 200,000 columns times out before its refusal | the same |
+
+LIM9 was reproduced with `--timeout=10s`. That depends on the machine's speed, so its test shows the cause instead: inference precedes the check of the column count.
+A fix of ADM2 must also change `test_backup_lease_of_an_enclosing_url_defers_deletion`, which requires that such credentials can collect.
+
+## Without a strict test
+
+| Symptom | Why |
+|---|---|
+| [Deletions on a disk without a free byte can wait](../store-full-disks.md#evidence-and-limits) | It was seen once in six runs, under overload. Its likely cause depends on how many pages a replica has not yet written |
+| An upload or a download times out on a slow link | It depends on timing, so the expected failures in `test_network_issues.py` are not strict |
+| A large shuffle waits for one long task of its last wave; queued wide queries time out | Both depend on load |
+| [Superset rewrites custom SQL with a comment](superset-changed-texts-and-failed-writes.md); [an `INSERT` fails beside two changes of its columns](insertion-fails-beside-added-column.md); [a query without a record lacks its SQL in the history](query-without-a-record.md); [a view's step with 200,000 partitions fails](large-views-never-refreshed.md); [a distinct aggregate with `EXCLUDE` is quadratic](sliding-quantiles-read-each-frame.md) | No test has been written |
+
+A windowed `quantile_disc` orders intervals by length, unlike DuckDB's. That is intended, and `docs/sql.md` lists it.
