@@ -18,3 +18,6 @@ So strings and integers of up to 32 bits keep it, and few-valued `BIGINT`s pay t
 **Open.** Other conditions on many right values, and one key beyond memory, remain quadratic (`tests/known_issues/test_resource_issues.py`).
 
 **Test.** `tests/joins/test_asof_chain_guards.py`, `tests/resources/test_join_memory.py` and `tests/joins/test_asof_conditions.py`.
+
+**Regressions of K33's fix,** found by the model that tested it. FXJ3: the changes were found by their bits, so a run of 0.0 and -0.0 took quadratic time. The search now reads a column with one zero (`test_run_of_both_zeros_is_one_price`).
+FXJ2: on a column of two values, the search took 5 to 10 times the CPU time. Integers, which are usually codes, have their former plan again, and so try every value. Floats and decimals of few values keep that cost.

@@ -19,3 +19,7 @@ The first attempt still failed for Parquet dictionaries: `arg_max` counted the o
 **Open.** A band aggregate still lists its pairs for bounds that are strings or have over 18 digits, for intervals on both inputs, and for a string result of an input with intervals (`tests/known_issues/test_band_and_rank_issues.py`).
 
 **Test.** `tests/joins/test_band_forms.py` and `tests/resources/test_join_memory.py`.
+
+**Regressions,** found by the model that tested this fix. FXJ1: an index of strings held six copies of each outside the budget, so an equi-join with `BETWEEN` on 1 kB strings exhausted the memory.
+Bands of strings were undone, and compare all pairs of a key as before (`test_join_between_strings_builds_no_band_index`).
+FXJ4 stays: a band of wide decimals evaluates its bounds in rows whose key has no match, as narrower bands do, so a cast can fail there. The quadratic time was worse.

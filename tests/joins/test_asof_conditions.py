@@ -72,10 +72,25 @@ def test_match_has_the_nearest_other_number(dataset, join_type, value):
 
 def test_previous_other_price_is_found_without_trying_each_price(cloud):
     """A price lasts for 10 rows, and then for 200,000. The last 100,000 rows have none."""
-    rows = "(SELECT i, CASE WHEN i < 900000 THEN least(i // 10, 70000) END AS price FROM range(1000000) r(i))"
+    rows = "(SELECT i, CASE WHEN i < 900000 THEN least(i // 10, 70000)::DOUBLE END AS price FROM range(1000000) r(i))"
     sql = f"""SELECT count(*) FILTER (y.i = 10 * x.price - 1) AS n, count(*) AS total
         FROM {rows} x ASOF JOIN {rows} y ON x.i > y.i AND x.price <> y.price"""
     assert cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"n": 899_990, "total": 899_990}]
+
+
+def test_run_of_both_zeros_is_one_price(cloud):
+    rows = (
+        "(SELECT i, CASE WHEN i = 0 THEN 1 ELSE round((i % 2 - 0.5)::DOUBLE / 9) END AS price FROM range(999999) r(i))"
+    )
+    sql = f"SELECT count(*) AS n, max(y.i) AS last FROM {rows} x ASOF JOIN {rows} y ON x.i > y.i AND x.price <> y.price"
+    assert cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"n": 999_998, "last": 0}]
+
+
+def test_other_integer_code_is_found_without_a_search_of_its_changes(dataset):
+    sql = """EXPLAIN SELECT b.id FROM a ASOF JOIN (SELECT *, (x % 2)::{} AS code FROM b) b
+        ON a.k = b.k AND a.ts >= b.ts AND a.x <> b.code"""
+    plans = [dataset.cloud.run_command("query", sql.format(name)).stdout for name in ["BIGINT", "DOUBLE"]]
+    assert ["previous" in plan for plan in plans] == [False, True], plans
 
 
 def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):

@@ -1,4 +1,4 @@
-"""Bands on wide numbers and strings, and band aggregates whose aggregated input has the intervals."""
+"""Bands on wide numbers, and band aggregates whose aggregated input has the intervals."""
 
 import duckdb
 import pytest
@@ -13,7 +13,6 @@ WIDE_CASTS = [
     "({} / 100)::DECIMAL(19, 4)",
     "{}::DECIMAL(38, 30)",
     "({}::HUGEINT * 100000000000000000000)",
-    "('a long common prefix ' || (5000 + {}))",
 ]
 INTERVAL_CONDITIONS = [
     "p.k = v.k AND p.x BETWEEN v.low AND v.high",
@@ -89,3 +88,11 @@ def test_argument_fails_only_for_an_interval_with_a_point(bands):
         FROM points p JOIN intervals v ON p.k = v.k AND p.x BETWEEN v.low AND v.high WHERE p.x > 700 GROUP BY 1"""
     check_operator(bands, sql.format(-10), "BandAggregateExec")
     assert "'x'" in bands.cloud.run_command("query", sql.format(600), check=False).stderr
+
+
+def test_join_between_strings_builds_no_band_index(bands):
+    """That index would hold six copies of each string, outside the memory budget."""
+    x, low, high = (f"('a common prefix ' || (5000 + {value}))" for value in ["p.x", "v.low", "v.high"])
+    sql = f"SELECT p.id, v.id AS other FROM points p JOIN intervals v ON p.k = v.k AND {x} BETWEEN {low} AND {high}"
+    assert "BandJoinExec" not in bands.cloud.run_command("query", f"EXPLAIN {sql}").stdout
+    bands.check_query(sql)

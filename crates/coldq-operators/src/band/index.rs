@@ -8,7 +8,7 @@ use datafusion::error::Result;
 
 use super::BandSide;
 use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
-use crate::time_encoding::{EncodedTime, WideTime};
+use crate::time_encoding::EncodedTime;
 use crate::time_index::{TimeIndex, search_from};
 
 const BLOCK_BITS: usize = 5;
@@ -31,16 +31,6 @@ impl EncodedBound for i64 {
 impl EncodedBound for i128 {
     fn add_offset(&self, offset: i64) -> Option<Self> {
         self.checked_add(offset.into()).or((offset > 0).then_some(Self::MAX))
-    }
-}
-
-impl EncodedBound for WideTime {
-    /// Includes six allocations of a short string.
-    const BYTES_PER_ROW: usize = 9 * size_of::<Self>() + 6 * 64;
-
-    fn add_offset(&self, offset: i64) -> Option<Self> {
-        assert_eq!(offset, -1, "strings have no difference, so their only offset is that of a strict inequality");
-        self.get_predecessor()
     }
 }
 

@@ -19,7 +19,6 @@ use super::index::{Candidates, EncodedBound, IntervalIndex};
 use super::operator::{ColumnSource, Columns, RowOutput};
 use crate::batch_buffer::BatchBuffer;
 use crate::spill::MemoryBudget;
-use crate::time_encoding::WideTime;
 use crate::{fits_in_i64, get_slice_memory_size};
 
 /// Rows of one side, and which of them have a match so far.
@@ -38,10 +37,9 @@ impl SideRows {
 pub(super) fn run_join(join: BandJoin, children: &[Plan], context: Arc<TaskContext>) -> Result<BatchStream> {
     let (side, schema) = (&join.sides[0], children[0].schema());
     let bound_types = [side.lower_bound.data_type(&schema)?, side.upper_bound.data_type(&schema)?];
-    match &bound_types {
-        _ if bound_types.iter().all(fits_in_i64) => start_run::<i64>(join, children, context),
-        [data_type, _] if data_type.is_string() => start_run::<WideTime>(join, children, context),
-        _ => start_run::<i128>(join, children, context),
+    match bound_types.iter().all(fits_in_i64) {
+        true => start_run::<i64>(join, children, context),
+        false => start_run::<i128>(join, children, context),
     }
 }
 

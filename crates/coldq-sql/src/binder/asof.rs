@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coldq_functions::row_order::attach_tie_breakers;
 use coldq_functions::types::DOUBLE;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{JoinConstraint, JoinType, Result, not_impl_err};
+use datafusion::common::{JoinConstraint, JoinType, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     AsOfJoin, AsOfMatch, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, binary_expr, lit, when,
@@ -45,11 +45,11 @@ impl Binder<'_> {
         // The values that the filter reads determine the right time, so they can be ordered by it.
         let reads_time =
             filter.as_ref().is_some_and(|filter| inequality.right.column_refs().is_subset(&filter.column_refs()));
-        // A number such as a price has too many values to try each. A venue's name or a narrow code has few.
-        let unequal_columns = filter
+        // A number such as a price has too many values to try each. A venue's name or an integer code has few.
+        let mut unequal_columns = filter
             .as_ref()
             .and_then(|filter| parse_unequal_columns(filter, left.schema()))
-            .filter(|[_, value]| can_search && !reads_time && value.get_type(right.schema()).is_ok_and(is_wide_number));
+            .filter(|[_, value]| can_search && !reads_time && value.get_type(right.schema()).is_ok_and(has_fraction));
         // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
         let mut right = self.replace_by_columns(plan::filter(right, right_filters)?, [&mut inequality.right])?;
         let (right_time, is_forward) =
@@ -63,7 +63,17 @@ impl Binder<'_> {
             .collect_vec();
 
         let mut candidate_columns = None;
-        if let Some(filter) = filter {
+        if let Some(mut filter) = filter {
+            if let Some([_, value]) = &mut unequal_columns
+                && let data_type = value.get_type(right.schema())?
+                && data_type.is_floating()
+            {
+                // The search would take a run of 0.0 and -0.0 for as many changes.
+                let (original, zero) = (value.clone(), lit(ScalarValue::new_zero(&data_type)?));
+                *value = when(original.clone().eq(zero.clone()), zero).otherwise(original.clone())?;
+                right = self.replace_by_columns(right, [&mut *value])?;
+                filter = plan::replace_subexpressions(filter, |node| (*node == original).then(|| value.clone()))?;
+            }
             right = self.share_plan("asof", right)?;
             let mut searched_rows = right.clone();
             if let Some([left_value, right_value]) = unequal_columns {
@@ -115,7 +125,7 @@ impl Binder<'_> {
         let mut order = nearest_first.iter().map(SortExpr::reverse).collect_vec();
         let sort_keys = order.iter_mut().map(|key| &mut key.expr);
         let is_present = [value.clone().is_not_null(), nearest_first[0].expr.clone().is_not_null()];
-        // The candidates tell -0.0 from 0.0.
+        // The candidates are compared by their bits.
         let data_type = value.get_type(right.schema())?;
         if data_type.is_floating() {
             value = self.resolver.cast(&Typed::new(value, data_type), &DOUBLE)?.read_bits()?.expr;
@@ -211,8 +221,8 @@ impl Binder<'_> {
     }
 }
 
-fn is_wide_number(data_type: DataType) -> bool {
-    data_type.is_floating() || (data_type.is_numeric() && data_type.primitive_width() >= Some(size_of::<i64>()))
+fn has_fraction(data_type: DataType) -> bool {
+    data_type.is_numeric() && !data_type.is_integer()
 }
 
 /// True if a join may omit all but the nearest pairs that pass `filter`.

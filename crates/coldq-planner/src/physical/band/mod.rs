@@ -65,8 +65,7 @@ fn parse_inequalities(conjunct_index: Option<usize>, conjunct: &Expression, filt
     };
     let create_inequality = |conjunct_index, lower: &Expression, upper: &Expression, upper_offset| {
         let data_type = lower.data_type(filter.schema()).ok()?;
-        let is_ordered =
-            fits_in_i64(&data_type) || matches!(data_type, DataType::Decimal128(..)) || data_type.is_string();
+        let is_ordered = fits_in_i64(&data_type) || matches!(data_type, DataType::Decimal128(..));
         let has_supported_type = is_ordered && upper.data_type(filter.schema()).ok()? == data_type;
         let ((lower_side, lower), (upper_side, upper)) = (bind_operand(lower, filter)?, bind_operand(upper, filter)?);
         (has_supported_type && lower_side != upper_side).then_some(Inequality {
@@ -114,7 +113,6 @@ pub(crate) fn detect_band_join(join: &Plan) -> Result<Option<BandJoin>> {
         inequalities.partition(|inequality| inequality.upper_side == 0);
     // Both inequalities need one encoding, and that of 64 bits is the fastest.
     let pairs = left_bounded.iter().cartesian_product(&right_bounded);
-    let pairs = pairs.filter(|(left, right)| left.data_type.is_string() == right.data_type.is_string());
     let Some((left, right)) = pairs.max_by_key(|(left, right)| {
         (count_short_intervals(left, right), fits_in_i64(&left.data_type) && fits_in_i64(&right.data_type))
     }) else {
