@@ -10,3 +10,6 @@ The store was right: the harness had injected a second fault. Why the thread sta
 Without a stall it returns the first name, as before, and no assertion, limit or delay has changed.
 
 **Test.** `slow_node_is_named_after_a_stall_of_all_links` blocks the thread for 2.3 s. It failed in 3 of 6 runs without the fix, and in none of 6 with it.
+
+**The same stall** later failed `observer_that_reaches_no_peer_gets_only_itself_named`. It waited for three routes to be logged as down, and counted those of a stall while the cluster started.
+It now waits until the latest route to each peer is down, and so does the test of relays.

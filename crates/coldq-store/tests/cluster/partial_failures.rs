@@ -20,6 +20,13 @@ async fn wait_for_state(cluster: &Cluster, node: Node, expected_state: NodeState
     wait_until(&format!("{node:?} is {expected_state:?}"), has_state).await
 }
 
+/// Reads the latest change of that route in the node's log. Earlier ones may stem from the start of the cluster.
+fn has_route(cluster: &Cluster, store_index: usize, peer_index: usize, expected_route: &str) -> bool {
+    let log = cluster.read_log(Node::Store(store_index));
+    let change = log.rsplit_once(&format!("store node {peer_index} is now "));
+    change.is_some_and(|(_, route)| route.starts_with(expected_route))
+}
+
 #[tokio::test]
 async fn partly_cut_off_node_is_named_read_through_relays_emptied_and_taken_back() -> Result<()> {
     let mut cluster = start_cluster(12, &["--repair-delay-seconds=10"]).await?;
@@ -42,7 +49,7 @@ async fn partly_cut_off_node_is_named_read_through_relays_emptied_and_taken_back
     assert!(cluster.admin.get_status().await.blocks.relayed_bytes >= 5 << 20);
     // The node does not yet know all its broken links.
     write_samples(&cluster, 0, "early").await?;
-    let has_relay = |peer| cluster.read_log(Node::Store(0)).contains(&format!("store node {peer} is now Relayed"));
+    let has_relay = |peer| has_route(&cluster, 0, peer, "Relayed");
     wait_until("the node has found all its broken links", async || Ok((6..12).all(has_relay))).await?;
     write_samples(&cluster, 0, "during").await?;
     assert_eq!(cluster.count_block_files([0]), file_count);
@@ -68,7 +75,7 @@ async fn observer_that_reaches_no_peer_gets_only_itself_named() -> Result<()> {
     cluster.network.cut_links(|sender, receiver| matches!(sender, Node::Store(_)) && receiver == Node::Store(2));
 
     cluster.wait_for_impaired_nodes(&[Node::Store(2)]).await?;
-    let has_accused_all = async || Ok(cluster.read_log(Node::Store(2)).matches("is now Down").count() >= 3);
+    let has_accused_all = async || Ok([0, 1, 3].into_iter().all(|peer| has_route(&cluster, 2, peer, "Down")));
     wait_until("the node has lost all its peers", has_accused_all).await?;
     write_samples(&cluster, 0, "samples").await?;
     assert_eq!(cluster.wait_for_impaired_nodes(&[Node::Store(2)]).await?, [Impairment::PartlyCutOff]);
