@@ -9,3 +9,5 @@
 - Test: `tests/exports/test_other_readers.py`, with today's readers and those of early 2025.
   PyArrow 19.0.0 fails on the level histograms, which 19.0.1 accepts. Polars 1.21 cannot read a list of UUIDs, also in a file of DuckDB.
   DataFusion 45 fails on a filter of an export, since it rejects one valid encoding of the page index's Booleans; 46 accepts it.
+- Regression, found by the model that tested this fix (FXL1): DataFusion 50 took the bounds of the other row groups for the file's, and silently missed rows. A column with NaN now has no bounds in the whole file,
+  so coldq cannot prune that file by it. Test: `test_column_with_nan_lacks_its_bounds_in_every_row_group`.

@@ -125,3 +125,12 @@ def test_generated_ticks_open_in_an_old_reader(tick_directories):
     program = "import polars, sys; assert all(polars.read_parquet(path).height for path in sys.argv[1:])"
     environment = build_environment({"PYTHONPATH": str(require_packages("old-readers"))})
     subprocess.run([sys.executable, "-c", program, *paths], env=environment, check=True)
+
+
+def test_column_with_nan_lacks_its_bounds_in_every_row_group(cloud, tmp_path):
+    sql = "SELECT if(range = 5, 'nan'::DOUBLE, range) AS some_nan, range / 2 AS price FROM range(2500000)"
+    write_export(cloud, sql, tmp_path / "rows.parquet")
+    metadata = parquet.read_metadata(tmp_path / "rows.parquet")
+    assert metadata.num_row_groups > 1
+    for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
+        assert [row_group.column(index).statistics.has_min_max for index in range(2)] == [False, True]

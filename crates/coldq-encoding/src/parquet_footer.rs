@@ -1,7 +1,8 @@
 //! Ends a Parquet file with a footer that readers from before 2026 can parse.
 //!
 //! The library always declares `IEEE_754_TOTAL_ORDER` for floats, on which Polars 1.41 and DataFusion 50 fail. This
-//! declares `TYPE_ORDER`. Readers of that order disagree on whether bounds cover NaN, so a chunk with NaN gets none.
+//! declares `TYPE_ORDER`. Readers of that order disagree on whether bounds cover NaN, so a column with NaN gets none. That
+//! holds for all its chunks, since DataFusion 50 takes the bounds that it finds for those of the whole file.
 
 use parquet::errors::{ParquetError, Result};
 use parquet::file::FOOTER_SIZE;
@@ -36,8 +37,12 @@ fn remove_bounds(chunk: ColumnChunkMetaData) -> Result<ColumnChunkMetaData> {
 fn remove_nan_bounds(bytes: &mut Vec<u8>, metadata: ParquetMetaData) -> Result<()> {
     let mut builder = metadata.into_builder().set_page_index(None);
     let mut row_groups = builder.take_row_groups();
-    for chunk in row_groups.iter_mut().flat_map(|row_group| row_group.columns_mut()).filter(|chunk| has_nan(chunk)) {
-        *chunk = remove_bounds(chunk.clone())?;
+    for leaf_index in 0..row_groups[0].num_columns() {
+        if row_groups.iter().any(|row_group| has_nan(row_group.column(leaf_index))) {
+            for chunk in row_groups.iter_mut().map(|row_group| &mut row_group.columns_mut()[leaf_index]) {
+                *chunk = remove_bounds(chunk.clone())?;
+            }
+        }
     }
     let tail_offset = bytes.len() - FOOTER_SIZE;
     bytes.truncate(tail_offset - FooterTail::try_from(&bytes[tail_offset..])?.metadata_length());
