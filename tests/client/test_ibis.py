@@ -1,7 +1,7 @@
 """Ibis expressions give the same rows on coldq as on DuckDB."""
 
 import datetime
-from decimal import Decimal
+from decimal import Context, Decimal
 from random import Random
 
 import ibis
@@ -325,6 +325,14 @@ def test_decimal_literal_keeps_its_digits(backend, text):
     prices, value = backend.sql("SELECT 100.0000::DECIMAL(12, 4) AS price"), Decimal(text)
     row = prices.select(total=_.price + value, is_higher=_.price > value).to_pyarrow().to_pylist()[0]
     assert row == {"total": 100 + value, "is_higher": value < 100}
+
+
+@pytest.mark.parametrize("text", ["0.123456789012", "-1.0001", "1E-15"])
+@pytest.mark.parametrize("price", ["123456.78", "9999999999999999.99"])
+def test_decimal_literal_with_a_large_scale_widens_a_product(backend, price, text):
+    prices = backend.sql(f"SELECT {price}::DECIMAL(18, 2) AS price")
+    product = prices.select(product=_.price * Decimal(text)).to_pyarrow()[0][0].as_py()
+    assert product == Context(prec=38).multiply(Decimal(price), Decimal(text))
 
 
 def test_decimal_literal_that_no_type_holds_is_refused(backend):

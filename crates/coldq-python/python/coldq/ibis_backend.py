@@ -43,13 +43,16 @@ class TypeMapper(DuckDBType):
 
 
 def choose_decimal_type(value: Decimal) -> dt.Decimal:
-    """Returns the default, `DECIMAL(18, 3)`, widened until it holds the finite `value`."""
+    """Returns the default, `DECIMAL(18, 3)`, widened until it holds the finite `value`.
+
+    A larger scale gets a precision of at least 19, because the product of two narrower decimals has at most 18 digits.
+    """
     integer_digits, _, fraction_digits = f"{value.copy_abs():f}".partition(".")
     integer_count, fraction_count = len(integer_digits.lstrip("0")), len(fraction_digits.rstrip("0"))
     if integer_count + fraction_count > MAX_DECIMAL_PRECISION:
         raise IbisInputError(f"the literal {value} has more than {MAX_DECIMAL_PRECISION} digits; quantize it")
     scale = max(fraction_count, min(3, MAX_DECIMAL_PRECISION - integer_count))
-    return dt.Decimal(max(18, integer_count + scale), scale)
+    return dt.Decimal(max(19 if scale > 3 else 18, integer_count + scale), scale)
 
 
 class NamedColumns(ops.Relation):

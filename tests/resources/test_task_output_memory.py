@@ -1,4 +1,4 @@
-"""Known issues: queries that exceed a small worker's memory instead of spilling."""
+"""The outputs of many tasks that one small worker runs in turn."""
 
 import pyarrow as pa
 import pytest
