@@ -497,8 +497,7 @@ def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> s
                 return True
             return bool(list_directories([file]) & directories) or has_overlap(days, list_days([file]))
 
-        has_listed_files = select_listed_files(table.base_files) or table.remembered_files or table.ignored_files
-        unseen_files = listing.files - table.base_files - table.retired_files if has_listed_files else frozenset()
+        unseen_files = listing.files - table.base_files - table.retired_files
         listed_keys = {file.key for file in listing.files}
         if any(map(is_selected, unseen_files)) or {file.key for file in unsorted_files} & listed_keys:
             return {Outcome(table, False)}

@@ -6,5 +6,5 @@
 - **Fix.** Unless `--day-column` names it, such a column relates files and separates none. A name that ends in `update` is no day. The cost is one `--day-column` for a table whose only day is an integer or text.
 - **Test.** `tests/tables/test_encoded_days.py`.
 
-**Open.** `year=/month=/shard=3/` is taken for a date, so the next day needs a decision (FXH4; an expected failure in `tests/known_issues/test_snapshot_and_null_type_issues.py`).
+**Open.** `year=/month=/shard=3/` is taken for a date, so the next day needs a decision (FXH4; an expected failure in `tests/known_issues/test_table_upkeep_issues.py`).
 With `venue=1/`, a restore warns that the next day may repeat a source, and does not name `--day-column` (FXH5, which has no test yet). No fix was tried for either.

@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | After `--day-column ts`, rows that were deleted in `ds=2026-01-02/` returned in `ds=2026-01-03/` | Files in different partitions never overlapped | A second rule for new files ignores the other dates in the directories and the order, if the declared column is known to overlap |
-| FXH4: in `year=/month=/shard=3/`, the next day was refused after a `DELETE` | Any three short numeric keys counted as a date | They do not if one is named `year` or `yyyy`, and none is named like a day |
+| FXH4: in `year=/month=/shard=3/`, the next day was refused after a `DELETE` | Any three short numeric keys counted as a date | Open: a guess from their names [doubled rows](directory-name-removed-a-question.md), and was undone |
 | FXH5: a restore said that the next day may repeat a source, and offered to drop the only copy | Without a day column, each key with digits relates files | The warning says when to drop, and names the columns and `--day-column` |
 
 The second rule only adds overlaps, and only after `--day-column`, so it can lose no row. It needs a known range, since each new day of `INT96` times would otherwise need a decision.
@@ -17,4 +17,4 @@ Ignoring every partition with digits: each later `venue=2/` of a day would need 
 
 **Open.** Without `--day-column`, `ds=` is trusted. A load *timestamp* in the stored order still separates files, since it looks like the event's time.
 
-**Tests.** The last seven in `tests/tables/test_ambiguous_days.py`.
+**Tests.** In `tests/tables/test_ambiguous_days.py`.

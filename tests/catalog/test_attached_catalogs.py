@@ -4,6 +4,7 @@ import csv
 import io
 import json
 from collections import Counter
+from threading import Lock
 
 import duckdb
 import pytest
@@ -11,6 +12,8 @@ import pytest
 from checks.catalogs.reference import COLUMNS
 from checks.catalogs.sequence import Sequence
 from harness.objects import get_root_key, list_paths, read_object
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
 from tests.support.command_errors import get_error
 from tests.support.statements import run_sql
 
@@ -41,6 +44,11 @@ QUERIES = [
     "SELECT t.source, t.rowid FROM Mine.T",
     "SELECT mine.t.source AS a, memory.t.source AS b, other.main.t.source AS c FROM mine.t, t, other.t",
     "SELECT own.* FROM mine.own",
+    "SELECT * EXCLUDE (mine.main.t.source) FROM t JOIN mine.t USING (n)",
+    "SELECT * EXCLUDE (memory.main.t.source) FROM mine.t JOIN t USING (n)",
+    "SELECT * EXCLUDE (memory.main.t.n) FROM t JOIN mine.t USING (n)",
+    "SELECT * EXCLUDE (main.t.source) FROM t JOIN mine.t USING (n)",
+    "SELECT * EXCLUDE (t.n) FROM t JOIN mine.t USING (n)",
     "CREATE TEMP TABLE t AS SELECT 5 AS n, 'temp' AS source; FROM mine.t UNION ALL FROM t",
     "CREATE TEMP VIEW w AS FROM mine.t; FROM w",
     "SET VARIABLE x = (SELECT source FROM mine.own); SELECT getvariable('x')",
@@ -94,6 +102,7 @@ def test_names_resolve_as_in_duckdb(defined, sql):
     [
         ("FROM own", "does not exist"),
         ("FROM mine.u", "does not exist"),
+        ("SELECT * EXCLUDE (other.main.t.n) FROM mine.t", "does not exist"),
         ("FROM memory.mine.t", "shared catalog has no table"),
         ("SELECT t.n FROM t, mine.t", "ambiguous"),
         ("DETACH mine; FROM shared", "`mine.qualified` does not exist"),
@@ -241,3 +250,26 @@ def test_table_of_an_attached_catalog_does_not_list_saved_results(cloud, tmp_pat
     shared.run_command("result", shared.run_command("query", "SELECT 1", "--detach").stdout.strip(), "--urls")
     url, catalog_url = f"s3://{cloud.bucket}/{get_root_key(shared)}{path}", f"s3://{cloud.bucket}/own-{tmp_path.name}"
     assert "/catalog/" in get_error(shared, "table", "add", "t", url, "--catalog", catalog_url)
+
+
+def check_deletion_beside_write(catalogs, separator, changes_input):
+    pending_writes, lock = ["INSERT INTO t VALUES (1)" if changes_input else "CREATE TABLE u AS SELECT 1"], Lock()
+
+    def commit_write(request, _):
+        # The client sends requests concurrently, so all of them must wait for the commit.
+        with lock:
+            if request.method == "PUT" and pending_writes:
+                run_sql(catalogs.own, pending_writes.pop())
+        return forward_request(request)
+
+    text = f"CREATE TEMP TABLE known AS FROM mine.t; {separator} DELETE FROM t WHERE n NOT IN (FROM known)"
+    process = run_proxied_command(catalogs.cloud, commit_write, "query", catalogs.attachments + text)
+    assert not pending_writes
+    assert ("table `t` was changed" in process.stderr) == changes_input
+    assert catalogs.run_sql("FROM t") == ["1"] * changes_input
+
+
+@pytest.mark.parametrize("separator", ["CREATE VIEW v AS SELECT 1;", "INSERT INTO mine.t VALUES (3);"])
+@pytest.mark.parametrize("changes_input", [False, True])
+def test_deletion_checks_the_input_of_its_temporary_table_in_another_catalog(catalogs, separator, changes_input):
+    check_deletion_beside_write(catalogs, separator, changes_input)

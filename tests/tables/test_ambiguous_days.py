@@ -182,18 +182,17 @@ def test_promotion_judges_consecutive_files_by_their_event_times(table, hour, lo
     assert table.promote_parts("--all", check=False).returncode == return_code
 
 
-def test_next_day_in_numbered_shards_needs_no_decision(table):
-    table.put_file("year=2026/month=1/shard=3/a", id=[1, 2], ts=TIMES)
-    table.add_files()
-    table.run_sql("DELETE FROM t")
-    table.put_file("year=2026/month=1/shard=3/b", id=[3], ts=[datetime(2026, 1, 6, 9)])
-    table.refresh_files()
-    table.put_file("year=2026/month=1/shard=3/c", id=[1, 2, 4], ts=[*TIMES, TIMES[1]])
-    table.assert_refresh_fails("may repeat", "t")
-    assert read_ids(table) == [3]
-
-
-@pytest.mark.parametrize("directory", ["year=2026/month=1/dom=5", "year=2026/mm=1/monthday=5", "jahr=26/monat=1/tag=5"])
+@pytest.mark.parametrize(
+    "directory",
+    [
+        "year=2026/month=1/dom=5",
+        "year=2026/mm=1/monthday=5",
+        "jahr=26/monat=1/tag=5",
+        "year=2026/month=01/session=05",
+        "year=2026/julian=005/hour=09",
+        "year=2026/week=02/wd=1",
+    ],
+)
 def test_directories_with_an_unusual_name_of_the_day_still_spell_a_date(table, directory):
     put_delivery(table, f"{directory}/a", 6)
     table.add_files()
@@ -259,3 +258,47 @@ def test_restore_says_that_an_ambiguous_day_column_may_relate_the_next_day(table
     table.promote_parts()
     table.refresh_files()
     assert sorted(read_ids(table)) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("directory", ["date=2026-01-05/hour={}", "year=2026/month=01/date=2026-01-05/venue=1/hh={}"])
+def test_next_hour_of_the_day_directory_needs_no_decision(table, directory):
+    table.put_file(f"{directory.format(10)}/a.parquet", id=[1, 2])
+    table.add_files("--day-column", "date")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file(f"{directory.format(11)}/a.parquet", id=[3, 4, 5])
+    table.refresh_files()
+    table.put_file(f"{directory.format(10)}/b.parquet", id=[1, 2, 6])
+    table.assert_refresh_fails("may repeat", "t")
+    assert sorted(read_ids(table)) == [2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("directory", ["load_hour={}", "load_date=2026-01-06/hour={}", "yyyy=2026/mm=01/dd=06/hh={}"])
+def test_load_hour_below_the_day_directory_does_not_hide_a_redelivery(table, directory):
+    table.put_file(f"date=2026-01-05/{directory.format(10)}/a.parquet", id=[1, 2])
+    table.add_files("--day-column", "date")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file(f"date=2026-01-05/{directory.format(11)}/a.parquet", id=[1, 2, 3])
+    table.assert_refresh_fails("may repeat", "t")
+
+
+@pytest.mark.parametrize("sort_columns", ["id", "load_date,id"])
+@pytest.mark.parametrize(("second_ids", "return_code"), [([1, 2], 1), ([3, 4], 0)])
+def test_promotion_compares_the_deliveries_of_two_load_dates(table, sort_columns, second_ids, return_code):
+    table.put_file("load_date=2026-01-06/a.parquet", id=[1, 2], ts=TIMES)
+    table.put_file("load_date=2026-01-07/a.parquet", id=second_ids, ts=TIMES)
+    table.add_files("--day-column", "ts")
+    table.optimize_files("--partition-by", "ts", "--sort-by", sort_columns)
+    assert table.promote_parts("--all", check=False).returncode == return_code
+    table.promote_parts("--all", *name_files(table, "--accept", "load_date=2026-01-07/a.parquet"))
+
+
+def test_promotion_refuses_an_unseen_file_if_the_table_has_only_inserted_rows(table):
+    table.put_file("old.parquet", id=[1], date=[date(2026, 1, 4)])
+    table.add_files()
+    table.run_sql("INSERT INTO t VALUES (2, '2026-01-05')")
+    table.delete_file("old.parquet")
+    table.refresh_files()
+    table.optimize_files("--partition-by", "date", "--sort-by", "id")
+    table.put_file("new.parquet", id=[3], date=[date(2026, 1, 5)])
+    process = table.promote_parts("--partition", "date=2026-01-05", check=False)
+    assert process.returncode == 1 and "new.parquet" in process.stderr

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
+use coldq_aws::{ObjectSummary, StorageClass};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
@@ -74,23 +74,23 @@ impl Catalog {
         Ok(RefreshStatistics { previous_scan_list, next_scan_list, ignored_files })
     }
 
-    /// Fails if `selection`, which has the parts at `part_indices`, has a file of `url` that no refresh has seen.
+    /// Fails if `selection`, which has the parts at `part_indices`, has a file that no refresh of `record` has seen.
     pub(super) async fn check_unseen_files(
         &self,
-        url: &ObjectLocation,
+        record: &TableRecord,
         state: &TableState,
         selection: &PartSelection,
         part_indices: &[usize],
         objects: &HashMap<String, ObjectSummary>,
     ) -> Result<()> {
         // The URL of a table from `CREATE TABLE` has its written files.
-        if state.has_only_written_files() {
+        if state.is_created_table(record) {
             return Ok(());
         }
-        let candidates = state.list_unseen_candidates(url, selection, part_indices, objects);
+        let candidates = state.list_unseen_candidates(&record.url, selection, part_indices, objects);
         let readable_objects = candidates.iter().filter(|object| object.storage_class != StorageClass::Archived);
         let columns = state.columns.iter().filter(|column| selection.names_column(column)).cloned().collect();
-        let statistics = self.read_statistics(&url.bucket, readable_objects.copied().collect(), columns).await?;
+        let statistics = self.read_statistics(&record.url.bucket, readable_objects.copied().collect(), columns).await?;
         state.check_unseen_files(selection, part_indices, &candidates, &statistics)
     }
 

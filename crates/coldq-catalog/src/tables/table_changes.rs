@@ -72,7 +72,7 @@ impl Catalog {
             return Ok(None);
         }
         // No refresh can invalidate a part of such a table, so its sources would only take up space.
-        if record.is_created() && state.has_only_written_files() {
+        if state.is_created_table(record) {
             let part_indices = (state.parts.len() - parts.len()..state.parts.len()).collect_vec();
             state.promote_parts(&part_indices, &FileStatistics::default())?;
         }
@@ -103,16 +103,16 @@ impl Catalog {
         Ok(objects)
     }
 
-    /// Returns all written objects, and those under `url` if `state` has or remembers a listed file.
+    /// Returns all written objects, and those under the URL of `record` unless the table is from `CREATE TABLE`.
     async fn list_table_objects(
         &self,
-        url: &ObjectLocation,
+        record: &TableRecord,
         state: &TableState,
     ) -> Result<HashMap<String, ObjectSummary>> {
-        let mut objects = self.list_written_objects().await?;
+        let (url, mut objects) = (&record.url, self.list_written_objects().await?);
         let prefix = find_literal_prefix(url).unwrap_or_else(|| url.join(""));
         let mut keys = state.iterate_listed_files().map(|file| &file.key).collect_vec();
-        keys.extend((!state.has_only_written_files()).then_some(&prefix.key));
+        keys.extend((!state.is_created_table(record)).then_some(&prefix.key));
         objects.extend(self.list_enclosing_objects(&url.bucket, keys).await?);
         Ok(objects)
     }
@@ -147,14 +147,12 @@ impl Catalog {
             let mut state = self.load_files(record, &[]).await?.load_state().await?;
             // An earlier listing would lack the sources of the parts that were added since.
             let column_indices = state.list_promotion_columns(selection, record.settings.day_column.as_deref());
-            let (objects, files) = futures::try_join!(
-                self.list_table_objects(&record.url, &state),
-                self.load_files(record, &column_indices)
-            )?;
+            let (objects, files) =
+                futures::try_join!(self.list_table_objects(record, &state), self.load_files(record, &column_indices))?;
             let statistics = files.index_statistics();
             let part_indices = state.select_parts(selection, &objects, &statistics)?;
             let related_keys = state.check_promotion(&record.url, &part_indices, &objects)?;
-            self.check_unseen_files(&record.url, &state, selection, &part_indices, &objects).await?;
+            self.check_unseen_files(record, &state, selection, &part_indices, &objects).await?;
             self.check_deliveries(record, &state, &part_indices, &objects, accepted_names).await?;
             let sources =
                 part_indices.iter().flat_map(|&index| &state.parts[index].sources).map(|indexed| &indexed.file);

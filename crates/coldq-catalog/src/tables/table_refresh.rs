@@ -238,10 +238,8 @@ impl Listing {
         files: Option<&TableFiles<'_>>,
         state: &TableState,
     ) -> Result<Self> {
-        // A table from `table add` may have the URL of another catalog's write. Its files then have plain keys.
         let is_created = files
-            .is_some_and(|files| files.table.record.is_created() && files.table.record.url == source.url)
-            && state.has_only_written_files();
+            .is_some_and(|files| state.is_created_table(&files.table.record) && files.table.record.url == source.url);
         let list_candidates =
             async { OptionFuture::from((!is_created).then(|| context.list_candidates(source))).await.transpose() };
         let find_written_changes = async {

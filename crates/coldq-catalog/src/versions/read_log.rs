@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coldq_aws::ObjectLocation;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::versions::private_version::iterate_changed_keys;
@@ -108,5 +109,25 @@ impl Catalog {
         }
         self.private_version.iter().for_each(|private| private.record_reads(checked_reads.clone()));
         Ok(checked_reads)
+    }
+
+    /// Describes an input of `used_definitions` in another catalog that another client has changed, if there is one.
+    /// No commit spans two catalogs, so a change after this call goes unnoticed.
+    pub async fn find_external_conflict(&self, used_definitions: &[String]) -> crate::Result<Option<String>> {
+        let Some(log) = &self.read_log else { return Ok(None) };
+        let is_external = |entry: &&LogEntry| entry.catalog_root != self.root && entry.is_input_of(used_definitions);
+        let roots =
+            log.0.lock().iter().filter(is_external).map(|entry| entry.catalog_root.clone()).dedup().collect_vec();
+        for root in roots {
+            let catalog = Self { root, private_version: None, ..self.clone() };
+            let version = catalog.load_version(None).await?;
+            let conflict = (log.0.lock().iter().filter(is_external))
+                .filter(|entry| entry.catalog_root == catalog.root)
+                .find_map(|entry| entry.reads.find_conflict(&entry.expected_version, &version));
+            if conflict.is_some() {
+                return Ok(conflict);
+            }
+        }
+        Ok(None)
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: no statement removes rows of a table that another client has changed since a definition of the same text
 //! read it. [`coldq_catalog::ReadLog`] alone ensures that. The definitions' snapshot only gives them consistent inputs.
 
-use coldq_catalog::{DatasetVersion, ReadSet};
+use coldq_catalog::{DatasetVersion, Deadline, ReadSet};
 
 use super::StatementContext;
 use crate::extra_tables::Snapshot;
@@ -58,5 +58,11 @@ impl StatementContext<'_> {
         self.get_catalog()
             .check_logged_reads(version, table_name, used_definitions)
             .map_err(ClientError::DefinitionConflict)
+    }
+
+    /// Call it just before a `DELETE` commits. See [`coldq_catalog::Catalog::find_external_conflict`].
+    pub async fn check_external_reads(&self, used_definitions: &[String], deadline: Deadline) -> Result<()> {
+        let conflict = self.get_catalog().with_deadline(deadline).find_external_conflict(used_definitions).await?;
+        conflict.map_or(Ok(()), |conflict| Err(ClientError::DefinitionConflict(conflict)))
     }
 }

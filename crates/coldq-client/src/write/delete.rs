@@ -137,7 +137,8 @@ impl StatementContext<'_> {
         let PreparedDeletion { mut statement, version, stored_table, table } =
             self.prepare_deletion(delete, earlier_cost).await?;
         let (name, mut reads) = (&delete.table_name.shared_name, statement.get_reads().clone());
-        match self.check_definition_reads(&version, name, &statement.get_snapshot().definitions) {
+        let used_definitions = statement.get_snapshot().definitions.clone();
+        match self.check_definition_reads(&version, name, &used_definitions) {
             Ok(definition_reads) => reads.add_reads(definition_reads),
             Err(error) => {
                 statement.discard_statement().await;
@@ -149,6 +150,7 @@ impl StatementContext<'_> {
         let selection = self.run_queries(statement, (name, &table), query_ids).await;
         uploads.delete_objects(&*self.connection.cloud.store).await;
         let Selection { result, row_count, next_table } = selection?;
+        self.check_external_reads(&used_definitions, deadline.clone()).await?;
         let write = Write {
             connection: self.connection.with_new_meter(),
             deadline,

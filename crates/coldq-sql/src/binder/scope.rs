@@ -60,6 +60,11 @@ pub(super) struct Scope<'a, 'b> {
     pub unnested_lists: Vec<(Column, Expr)>,
 }
 
+/// Returns the name of the catalog in `catalog.main.table`, where `main` is the shared catalog and not the schema.
+pub(super) fn resolve_catalog_name(catalog: &ast::Ident) -> &str {
+    if is_same_name(&catalog.value, "main") { "memory" } else { &catalog.value }
+}
+
 impl<'a, 'b> Scope<'a, 'b> {
     pub fn new(binder: &'b mut Binder<'a>, columns: Vec<ScopeColumn>) -> Self {
         Self {
@@ -111,8 +116,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             }
             [catalog, schema, table, name, fields @ ..]
                 if is_same_name(&schema.value, "main")
-                    && let catalog_name =
-                        if is_same_name(&catalog.value, "main") { "memory" } else { &catalog.value }
+                    && let catalog_name = resolve_catalog_name(catalog)
                     && let Some(value) =
                         self.resolve_name(Some(&format!("{catalog_name}.{}", table.value)), &name.value)? =>
             {

@@ -15,6 +15,7 @@ use super::column_name::get_column_name;
 use super::expression::remove_parentheses;
 use super::function_call::{find_call, has_clause, split_function_name};
 use super::scope::Scope;
+use super::scope::resolve_catalog_name;
 use super::{ScopeColumn, check_count, is_same_name};
 use crate::overloads::Typed;
 
@@ -287,9 +288,15 @@ impl Scope<'_, '_> {
         };
         for (name, path) in excluded_names.iter().map(split_function_name) {
             let indices = find_indices(&columns, &ast::Ident::new(&name))?;
-            match path.last() {
-                Some(table) => exclude_qualified_column(&mut columns, &indices, &table.value)?,
-                None => columns.retain(|column| !is_same_name(&column.name, &name)),
+            let Some(table_name) = format_table_name(&path)? else {
+                columns.retain(|column| !is_same_name(&column.name, &name));
+                continue;
+            };
+            // Tables of several catalogs may have that name.
+            let match_count = indices.iter().filter(|&&index| columns[index].belongs_to(&table_name)).count();
+            for _ in 0..match_count.max(1) {
+                let indices = find_indices(&columns, &ast::Ident::new(&name))?;
+                exclude_qualified_column(&mut columns, &indices, &table_name)?;
             }
         }
         columns.retain(|column| !column.needs_qualifier);
@@ -357,6 +364,19 @@ impl Scope<'_, '_> {
             _ => plan_err!("position {position} is not in the select list, which has {} items", self.items.len()),
         }
     }
+}
+
+/// Converts the qualifiers of a column to an argument of [`ScopeColumn::belongs_to`]. Returns `None` if `path` is empty.
+fn format_table_name(path: &[ast::Ident]) -> Result<Option<String>> {
+    Ok(match path {
+        [] => None,
+        [table] => Some(table.value.clone()),
+        [catalog, table] => Some(format!("{}.{}", catalog.value, table.value)),
+        [catalog, schema, table] if is_same_name(&schema.value, "main") => {
+            Some(format!("{}.{}", resolve_catalog_name(catalog), table.value))
+        }
+        _ => return plan_err!("table `{}` in EXCLUDE does not exist", path.iter().join(".")),
+    })
 }
 
 /// Removes the column of `table_name` among those at `indices`, which have one name. A column that `USING` merges

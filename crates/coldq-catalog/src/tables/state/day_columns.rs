@@ -16,9 +16,9 @@ use crate::{CatalogError, Result, TableColumn};
 /// The last words of the names of partition columns that have a day, or else a year or a month, in any type.
 const DAY_WORDS: [&str; 7] = ["date", "day", "d", "dt", "ds", "ymd", "yyyymmdd"];
 const YEAR_OR_MONTH_WORDS: [&str; 4] = ["year", "month", "y", "m"];
-const YEAR_WORDS: [&str; 2] = ["year", "yyyy"];
+const HOUR_WORDS: [&str; 2] = ["hour", "hh"];
 /// With those, the names of the directories that spell a date and an hour.
-const CALENDAR_WORDS: [&str; 5] = ["yyyy", "mm", "dd", "hour", "hh"];
+const CALENDAR_WORDS: [&str; 3] = ["yyyy", "mm", "dd"];
 const TIME_WORDS: [&str; 3] = ["ts", "time", "timestamp"];
 /// What may precede such a word in the name of the rows' own day. `expiry_date` and `load_date` are other days.
 const EVENT_PREFIXES: [&str; 6] = ["", "trade", "trading", "business", "session", "event"];
@@ -83,13 +83,6 @@ impl TableColumn {
 
     fn has_event_name(&self, words: &[&str]) -> bool {
         self.strip_last_word(words).is_some_and(|prefix| is_one_of(prefix, &EVENT_PREFIXES))
-    }
-
-    /// Returns true for a name such as `dd`, `dom`, `trade_dd` or `monthday`.
-    fn may_name_day(&self) -> bool {
-        let name = self.name.to_ascii_lowercase();
-        name.split('_').any(|word| word.starts_with('d'))
-            || DAY_WORDS.iter().any(|word| word.len() > 1 && name.contains(word))
     }
 
     /// Returns true for a date or a timestamp, and for a partition column that is named like a day.
@@ -165,13 +158,11 @@ impl TableState {
     }
 
     /// Returns true if one of `columns` has a value such as `20260105`, or if they may be a year, a month and a day.
+    /// Names do not count: `session=05` may be a day, and a load time would then separate the files of one directory.
     fn has_calendar_directories(&self, columns: &[&TableColumn]) -> bool {
         let short_columns = self.columns.iter().filter(|column| self.has_numeric_directories(column, YEAR_LENGTH));
-        // Beside `year=`, a day would have an English name too, so `shard=3` is none.
-        let lacks_day = short_columns.clone().any(|column| column.has_event_name(&YEAR_WORDS))
-            && !short_columns.clone().any(TableColumn::may_name_day);
         columns.iter().any(|column| self.iterate_directory_values(column).any(starts_with_date))
-            || !columns.is_empty() && short_columns.count() >= CALENDAR_COLUMN_COUNT && !lacks_day
+            || !columns.is_empty() && short_columns.count() >= CALENDAR_COLUMN_COUNT
     }
 }
 
@@ -221,26 +212,36 @@ impl<'a> DayColumns<'a> {
             is_declared: declared_column.is_some(),
             delivery_columns: Vec::new(),
         };
-        if let Some(declared) = declared_column {
-            let own_columns = days.list_calendar_columns(declared);
-            let may_have_delivery_days = |column: &&TableColumn| match column.partitions_table(order) {
-                true => {
-                    column.has_days(order)
-                        || column
-                            .strip_last_word(&YEAR_OR_MONTH_WORDS)
-                            .or(column.strip_last_word(&CALENDAR_WORDS))
-                            .is_some()
-                        || column.is_partition && state.iterate_directory_values(column).any(starts_with_date)
-                }
-                false => column.data_type == DataType::Date32 && column.is_named_in(&order.sort_columns),
-            };
-            // `day=5/` needs the other directories, unless its year and its month are known.
-            if days.ordinal_columns.is_empty() || own_columns.len() >= CALENDAR_COLUMN_COUNT {
-                let other_columns = columns.iter().filter(|column| !own_columns.contains(column));
-                days.delivery_columns.extend(other_columns.filter(may_have_delivery_days));
-            }
-        }
+        days.delivery_columns = declared_column.map_or(Vec::new(), |column| days.list_delivery_columns(state, column));
         days
+    }
+
+    /// Returns [`Self::delivery_columns`] for the day column `declared`.
+    fn list_delivery_columns(&self, state: &TableState, declared: &'a TableColumn) -> Vec<&'a TableColumn> {
+        let (order, own_columns) = (self.order, self.list_calendar_columns(declared));
+        // `day=5/` needs the other directories, unless its year and its month are known.
+        if !self.ordinal_columns.is_empty() && own_columns.len() < CALENDAR_COLUMN_COUNT {
+            return Vec::new();
+        }
+        let has_partition_days = |column: &TableColumn| {
+            column.has_days(order)
+                || column.strip_last_word(&["dd"]).is_some()
+                || column.is_partition && state.iterate_directory_values(column).any(starts_with_date)
+        };
+        let other_columns = self.columns.iter().filter(|column| !own_columns.contains(column));
+        // In `date=2026-01-05/hour=09/`, there is no other date to which the hour could belong.
+        let has_own_hours = declared.is_partition
+            && !other_columns.clone().any(|column| column.partitions_table(order) && has_partition_days(column));
+        let may_have_delivery_days = |column: &&TableColumn| {
+            if !column.partitions_table(order) {
+                return column.data_type == DataType::Date32 && column.is_named_in(&order.sort_columns);
+            }
+            let word_lists: [&[&str]; 3] = [&YEAR_OR_MONTH_WORDS, &CALENDAR_WORDS, &HOUR_WORDS];
+            let has_calendar_name = word_lists.iter().any(|words| column.strip_last_word(words).is_some());
+            let is_own_hour = has_own_hours && column.has_event_name(&HOUR_WORDS);
+            has_partition_days(column) || has_calendar_name && !is_own_hour
+        };
+        other_columns.filter(may_have_delivery_days).collect()
     }
 
     /// Returns the partition column `candidate`, with the year and the month that it needs to name a day.

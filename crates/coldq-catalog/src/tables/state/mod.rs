@@ -41,7 +41,7 @@ pub(crate) use self::refresh::WrittenChanges;
 pub use self::refresh::{MissingFiles, RefreshChoices};
 pub(crate) use self::remembered_files::{RememberedFile, RememberedFiles};
 pub(crate) use self::stored_form::StateMessage;
-use crate::{DataFile, IndexedFile, Result, TableColumn};
+use crate::{DataFile, IndexedFile, Result, TableColumn, TableRecord};
 
 /// The order of a part's rows. Names are those of the table's columns.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize, prost::Message)]
@@ -196,8 +196,10 @@ impl TableState {
         self.base_files.iter().any(|indexed| indexed.file.is_written())
     }
 
-    pub(crate) fn has_only_written_files(&self) -> bool {
-        self.iterate_listed_files().next().is_none() && self.remembered_files.is_empty()
+    /// Returns true if the table with `record` is from `CREATE TABLE`, so that no listing of its URL can add a file. One
+    /// from `table add` may have the URL of another catalog's write, but its files then have plain keys.
+    pub(crate) fn is_created_table(&self, record: &TableRecord) -> bool {
+        record.is_created() && self.iterate_listed_files().next().is_none() && self.remembered_files.is_empty()
     }
 
     pub(crate) fn iterate_listed_files(&self) -> impl Iterator<Item = &DataFile> + Clone {

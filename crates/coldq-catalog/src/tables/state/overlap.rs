@@ -399,11 +399,16 @@ impl<'a> OverlapRule<'a> {
         })
     }
 
-    /// For files that may have only the same rows, which then overlap in every sort column too.
-    pub fn for_deliveries(days: &DayColumns<'a>) -> Self {
-        let mut rule = Self::for_rows(days);
-        rule.required_columns.extend(days.columns.iter().filter(|column| column.is_named_in(&days.order.sort_columns)));
-        rule
+    /// Returns the rules for files that may have only the rows of a file with `ranges`, and so overlap it in the sort
+    /// columns too. Any one of the rules suffices.
+    pub fn for_deliveries(days: &DayColumns<'a>, ranges: &[ColumnRange]) -> Vec<Self> {
+        let sort_columns = days.columns.iter().filter(|column| column.is_named_in(&days.order.sort_columns));
+        let (mut row_rule, mut redelivery_rule) = (Self::for_rows(days), Self::for_redeliveries(days, ranges));
+        row_rule.required_columns.extend(sort_columns.clone());
+        if let Some(rule) = &mut redelivery_rule {
+            rule.required_columns.extend(sort_columns.filter(|column| !days.delivery_columns.contains(column)));
+        }
+        [row_rule].into_iter().chain(redelivery_rule).collect()
     }
 
     /// For files that may have the same bytes, in any directories. Returns `None` unless `ranges` has a time that files

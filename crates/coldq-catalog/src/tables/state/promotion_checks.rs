@@ -88,8 +88,7 @@ impl TableState {
         let days_by_order = self.find_day_columns(groups.iter().map(|group| group.order), settings);
         let mut repeated_keys = HashSet::new();
         for SimilarSources { files, order } in groups {
-            let (rule, keys) =
-                (OverlapRule::for_deliveries(&days_by_order[order]), files.iter().map(|file| &*file.key));
+            let keys = files.iter().map(|file| &*file.key);
             let is_readable = |key: &&str| statistics.indices.contains_key(*key);
             let readable_files = statistics.select_files(keys.clone().filter(is_readable))?;
             for key in keys {
@@ -97,7 +96,10 @@ impl TableState {
                     true => statistics.compute_column_ranges([key].into_iter(), |_| true)?,
                     false => Vec::new(),
                 };
-                let indices = rule.find_overlap(&[key], &ranges, &readable_files)?.file_indices;
+                let mut indices = Vec::new();
+                for rule in OverlapRule::for_deliveries(&days_by_order[order], &ranges) {
+                    indices.extend(rule.find_overlap(&[key], &ranges, &readable_files)?.file_indices);
+                }
                 let other_keys = (indices.into_iter().map(|index| readable_files.keys[index]))
                     .filter(|other| *other != key && !statistics.are_consecutive_files([key, other], order));
                 repeated_keys.extend(other_keys.flat_map(|other| [key, other]));
