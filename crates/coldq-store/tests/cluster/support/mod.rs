@@ -5,7 +5,6 @@ pub mod samples;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -161,11 +160,12 @@ impl Cluster {
     }
 
     pub fn create_command(&self, node: Node) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_coldq-store-node"));
+        // The node dies with the test's thread, also if the test is killed. `pre_exec` would fork this process, which
+        // stalls the proxies of all tests.
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig=KILL", "--", env!("CARGO_BIN_EXE_coldq-store-node")]);
         command.args(&self.processes[&node].arguments);
         command.env("TOKIO_WORKER_THREADS", std::env::var("TOKIO_WORKER_THREADS").as_deref().unwrap_or("2"));
-        // SAFETY: `prctl` is async-signal-safe. The node dies with the test's thread, also if the test is killed.
-        unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
         command
     }
 
