@@ -11,8 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{CloudError, ObjectLocation, ObjectSummary, convert_to_unix_ms};
-use coldq_protocol::{Deployment, FailureKind, QueryFailure, QueryId, StageGraph};
-use futures::future::join;
+use coldq_protocol::{
+    Deployment, FailureKind, QueryFailure, QueryId, QueryRecord, StageGraph, decode_record, encode_record,
+};
+use futures::future::{join, try_join_all};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::create_cancellation;
@@ -24,6 +27,8 @@ use crate::{Platform, Policy, QueryRequest};
 /// Forty narrower queries have fewer workers than one of full width, and would notice the ticket's round trip.
 const MIN_QUEUED_TASK_COUNT: u32 = 32;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A measurement takes several round trips of a distant client, and the renewal after it must precede the expiry.
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The client of an older ticket has gone. S3's timestamps are in whole seconds, and an overloaded store is slow.
 const TICKET_LIFETIME: Duration = Duration::from_secs(6);
 /// Longer queries, such as the steps of `table optimize`, would keep the others waiting for most of their timeout.
@@ -40,8 +45,9 @@ const MAX_LATE_PREDECESSOR_COUNT: u32 = 4;
 /// Workers that wait for their input are never contended, so this is less than half.
 const MIN_CONTENDED_WORKER_FRACTION: f64 = 0.25;
 const MIN_THROTTLED_REQUEST_FRACTION: f64 = 0.05;
+const WEIGHT_COUNT: u64 = 3;
 
-/// The size of a ticket, so that a LIST shows it.
+/// The size of a ticket modulo `WEIGHT_COUNT`, so that a LIST shows it.
 #[derive(Clone, Copy)]
 enum Weight {
     Uncontended = 0,
@@ -52,12 +58,21 @@ enum Weight {
 }
 
 impl Weight {
-    fn encode_ticket(self) -> Bytes {
-        vec![0; self as usize].into()
+    fn encode_ticket(self, json: &[u8]) -> Bytes {
+        let mut body = json.to_vec();
+        body.resize(json.len().next_multiple_of(WEIGHT_COUNT as usize) + self as usize, b' ');
+        body.into()
     }
 }
 
-pub fn locate_queue(deployment: &Deployment) -> ObjectLocation {
+/// What `gc` must keep for a query. A waiting one has no stored record, so its ticket holds this.
+#[derive(Serialize, Deserialize)]
+pub struct QueryInputs {
+    pub record: QueryRecord,
+    pub input_query_ids: Vec<QueryId>,
+}
+
+fn locate_queue(deployment: &Deployment) -> ObjectLocation {
     let prefix = deployment.locate_scratch_prefix(0);
     ObjectLocation::new(prefix.bucket, prefix.key + "ticket.")
 }
@@ -68,12 +83,31 @@ pub fn locate_ticket(deployment: &Deployment, ticket_id: QueryId) -> ObjectLocat
     ObjectLocation::new(queue.bucket, format!("{}{ticket_id}", queue.key))
 }
 
+/// Returns true if `object`, of any scratch bucket, is a ticket that its client no longer renews.
+pub fn is_expired_ticket(platform: &Platform, deployment: &Deployment, object: &ObjectSummary) -> bool {
+    object.key.starts_with(&locate_queue(deployment).key)
+        && platform.get_time_since(object.modified_unix_ms) > TICKET_LIFETIME
+}
+
+/// Returns the inputs of the queries that wait. An installation without a readable queue has none.
+pub async fn list_queued_inputs(platform: &Platform, deployment: &Deployment) -> Result<Vec<QueryInputs>, CloudError> {
+    let queue = locate_queue(deployment);
+    let tickets = match platform.list_objects(&queue).await {
+        Err(error) if !error.is_retryable() => Vec::new(),
+        tickets => tickets?,
+    };
+    let reads = tickets.iter().filter(|ticket| ticket.size >= WEIGHT_COUNT).map(async |ticket| {
+        let object = platform.find_object(&ObjectLocation::new(&queue.bucket, &ticket.key), None).await?;
+        Ok::<_, CloudError>(object.and_then(|object| decode_record(&object.body).ok()))
+    });
+    Ok(try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect())
+}
+
 /// Returns the tickets that are renewed, from the newest to the oldest, and deletes the others.
 async fn list_tickets(platform: &Platform, deployment: &Deployment) -> Result<Vec<ObjectSummary>, CloudError> {
     let queue = locate_queue(deployment);
     let mut tickets = platform.list_objects(&queue).await?;
-    let expired_tickets =
-        tickets.extract_if(.., |ticket| platform.get_time_since(ticket.modified_unix_ms) > TICKET_LIFETIME);
+    let expired_tickets = tickets.extract_if(.., |ticket| is_expired_ticket(platform, deployment, ticket));
     let expired_keys: Vec<String> = expired_tickets.map(|ticket| ticket.key).collect();
     if !expired_keys.is_empty() {
         platform.delete_objects(&queue.bucket, &expired_keys).await?;
@@ -88,15 +122,16 @@ async fn wait_for_predecessors(
     deployment: &Deployment,
     policy: &Policy,
     location: &ObjectLocation,
+    ticket: Bytes,
     predecessor_count: &mut u32,
 ) {
     let count_predecessors = async || {
         let tickets = list_tickets(platform, deployment).await.ok()?;
         let older_weight: u64 =
-            tickets.iter().filter(|ticket| ticket.key > location.key).map(|ticket| ticket.size).sum();
+            tickets.iter().filter(|ticket| ticket.key > location.key).map(|ticket| ticket.size % WEIGHT_COUNT).sum();
         Some(older_weight.saturating_sub(policy.max_contended_query_count.into()).div_ceil(Weight::Full as u64) as u32)
     };
-    let renew_ticket = async || platform.write_object(location, &[Weight::Full.encode_ticket()]).await.ok();
+    let renew_ticket = async || platform.write_object(location, std::slice::from_ref(&ticket)).await.ok();
     let first_count = async { *predecessor_count = count_predecessors().await.unwrap_or(0) };
     timeout(FIRST_REQUEST_TIMEOUT, join(first_count, renew_ticket())).await.ok();
     let mut renewal_time = Instant::now();
@@ -116,6 +151,7 @@ pub async fn wait_for_admission(
     deployment: &Deployment,
     policy: &Policy,
     request: &mut QueryRequest,
+    record: &QueryRecord,
     graph: &StageGraph,
 ) -> Result<Option<QueryId>, QueryFailure> {
     let last_start = convert_to_unix_ms(request.started_at + request.timeout.mul_f64(MAX_WAIT_FRACTION));
@@ -128,7 +164,9 @@ pub async fn wait_for_admission(
     let platform = platform.clone().with_new_request_counts();
     let ticket_id = QueryId::new(platform.get_unix_ms(), platform.draw_random_bits());
     let (location, mut predecessor_count) = (locate_ticket(deployment, ticket_id), 0);
-    let wait = wait_for_predecessors(&platform, deployment, policy, &location, &mut predecessor_count);
+    let inputs = QueryInputs { record: record.clone(), input_query_ids: request.input_query_ids.clone() };
+    let ticket = Weight::Full.encode_ticket(&encode_record(&inputs));
+    let wait = wait_for_predecessors(&platform, deployment, policy, &location, ticket, &mut predecessor_count);
     let failure = if request.interrupt.run_until_cancelled(timeout(max_wait, wait)).await.is_none() {
         create_cancellation()
     } else if predecessor_count > MAX_LATE_PREDECESSOR_COUNT {
@@ -159,10 +197,10 @@ impl Query {
         let renew_ticket = async {
             while self.get_age() < MAX_BLOCKING_AGE {
                 sleep(RENEWAL_INTERVAL).await;
-                if let Ok(Ok(measured_weight)) = timeout(RENEWAL_INTERVAL, self.measure_weight()).await {
+                if let Ok(Ok(measured_weight)) = timeout(MEASUREMENT_TIMEOUT, self.measure_weight()).await {
                     weight = measured_weight;
                 }
-                self.scratch.write_object(&location, vec![weight.encode_ticket()]).await.ok();
+                self.scratch.write_object(&location, vec![weight.encode_ticket(&[])]).await.ok();
             }
         };
         self.ended.run_until_cancelled(renew_ticket).await;

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::{QueryClient, StoredQuery};
 use crate::RuntimeError;
-use crate::admission::locate_queue;
+use crate::admission::{QueryInputs, is_expired_ticket, list_queued_inputs};
 use crate::outcome::read_outcome;
 use crate::result_files::delete_unnamed_files;
 
@@ -92,14 +92,12 @@ impl QueryClient {
             let is_old = clock.get_time_since(query_id.get_created_unix_ms()) > UNRECORDED_QUERY_TIMEOUT;
             ended_ids.contains(&query_id) || !recorded_ids.contains(&query_id) && is_old && is_unused
         };
-        // A client that still runs stores its ticket again within seconds.
-        let queue = locate_queue(&self.deployment);
         let deletions = (0..self.deployment.scratch_bucket_count).map(async |bucket_index| {
             let prefix = self.deployment.locate_scratch_prefix(bucket_index);
             let mut objects = self.platform.list_objects(&prefix).await?;
             objects.retain(|object| {
                 parse_query_id(&prefix, object).is_some_and(|query_id| is_garbage(query_id, object))
-                    || object.key.starts_with(&queue.key)
+                    || is_expired_ticket(&clock, &self.deployment, object)
             });
             let keys: Vec<String> = objects.iter().map(|object| object.key.clone()).collect();
             self.platform.delete_objects(&prefix.bucket, &keys).await.map(|()| objects)
@@ -156,13 +154,17 @@ impl QueryClient {
         Ok(self.list_running_queries().await?.into_iter().map(|stored| stored.record).collect())
     }
 
-    /// Returns the readable records that have no outcome, and whose deadline has not passed.
-    async fn list_running_queries(&self) -> Result<Vec<StoredQuery>, RuntimeError> {
+    /// Returns the queries that wait, or have a readable record and no outcome, and whose deadline has not passed.
+    async fn list_running_queries(&self) -> Result<Vec<QueryInputs>, RuntimeError> {
+        // A query leaves the queue before it gets its record, so this is listed first.
+        let queued_inputs = list_queued_inputs(&self.platform, &self.deployment).await?;
         let (recorded_ids, ended_ids) = self.list_recorded_and_ended_ids().await?;
         let reads = stream::iter(&recorded_ids - &ended_ids).map(|query_id| self.read_stored_query(query_id));
         let records: Vec<_> =
             reads.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).map(separate_read_error).try_collect().await?;
-        Ok(records.into_iter().flatten().filter(|stored| !self.is_overdue(&stored.record)).collect())
+        let inputs = (records.into_iter().flatten())
+            .map(|StoredQuery { record, input_query_ids, .. }| QueryInputs { record, input_query_ids });
+        Ok(inputs.chain(queued_inputs).filter(|inputs| !self.is_overdue(&inputs.record)).collect())
     }
 
     async fn list_recorded_and_ended_ids(&self) -> Result<(BTreeSet<QueryId>, BTreeSet<QueryId>), RuntimeError> {

@@ -138,14 +138,15 @@ impl QueryClient {
             return Err(RuntimeError::TimeoutTooLong(request.timeout));
         }
         let platform = self.platform.synchronize_clock();
-        let ticket_id = wait_for_admission(&platform, &self.deployment, &self.policy, &mut request, graph).await?;
         let now_unix_ms = platform.get_unix_ms();
         let started_unix_ms = platform.convert_local_time(convert_to_unix_ms(request.started_at)).min(now_unix_ms);
+        let (random_bits, function_set) = (self.platform.draw_random_bits(), request.function_set);
+        let user_hash = hash_user_name(&request.user);
+        let create_id =
+            |unix_ms| QueryId::new(unix_ms, random_bits).with_function_set(function_set).with_user_hash(user_hash);
         let record = QueryRecord {
-            query_id: QueryId::new(now_unix_ms, self.platform.draw_random_bits())
-                .with_function_set(request.function_set)
-                .with_user_hash(hash_user_name(&request.user)),
-            sql: request.sql.clone(),
+            query_id: create_id(now_unix_ms),
+            sql: String::new(),
             user: request.user.clone(),
             dataset_version: request.dataset_version,
             started_unix_ms,
@@ -154,6 +155,10 @@ impl QueryClient {
             is_write: request.is_write,
             context: request.context.clone(),
         };
+        let ticket_id =
+            wait_for_admission(&platform, &self.deployment, &self.policy, &mut request, &record, graph).await?;
+        // An ID holds the time of the launch.
+        let record = QueryRecord { query_id: create_id(platform.get_unix_ms()), sql: request.sql.clone(), ..record };
         let CompiledPlan { plan, payload, blob_parts } = compile_plan(
             graph,
             &record,

@@ -91,6 +91,35 @@ fn lookup_gets_a_slot_beside_many_wide_queries() {
 }
 
 #[test]
+fn garbage_collection_keeps_the_inputs_of_a_waiting_query() {
+    let [long_workload, short_workload] = [30.0, 0.1].map(|seconds| build_workload(Shape::Aggregate, 32, seconds));
+    run_with_seeds("fault-free", 2, async |world| {
+        let client = world.start_client().with_policy(Policy { max_contended_query_count: 1, ..Policy::default() });
+        let input = client.submit_query(create_request(&world), &short_workload.graph).await?;
+        input.wait_for_outcome().await?;
+        world.wait_until_idle().await;
+        // Without its client, this query's ticket keeps its full weight until it expires.
+        drop(client.submit_query(create_request(&world), &long_workload.graph).await?);
+        let input_query_ids = vec![input.get_record().query_id];
+        let request = QueryRequest { input_query_ids, dataset_version: Some(7), ..create_request(&world) };
+        let collect_garbage = async {
+            sleep(ARRIVAL_INTERVAL * 5).await;
+            client.collect_garbage().await?;
+            anyhow::Ok((client.delete_old_results(Duration::ZERO).await?, client.list_running_records().await?))
+        };
+
+        let (deleted_count, records) = tokio::select! {
+            biased;
+            _ = client.submit_query(request, &short_workload.graph) => anyhow::bail!("the query has not waited"),
+            result = collect_garbage => result?,
+        };
+
+        ensure!(deleted_count == 0 && records.iter().any(|record| record.dataset_version == Some(7)), "{records:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn killed_and_interrupted_clients_leave_the_queue() {
     let [long_workload, short_workload] = [30.0, 0.1].map(|seconds| build_workload(Shape::Aggregate, 32, seconds));
     let policy = Policy { max_contended_query_count: 1, ..Policy::default() };
