@@ -5,5 +5,4 @@ Each has a strict expected failure in `tests/known_issues/`.
 
 | ID | Symptom | Cause | Test file |
 |---|---|---|---|
-| LIM13 | An aggregate of a join on a time bucket lists every pair | No aggregate moves below an equi-join | `test_plan_issues.py` |
-| LIM6 | Planning hundreds of columns takes minutes | DataFusion hashes one large `CASE` repeatedly | `test_client_limit_issues.py` |
+| LIM6 | Planning 200 correlated subqueries takes most of a minute | Several passes take cubic time; see [the partial fix](planning-hundreds-of-columns.md) | `test_client_limit_issues.py` |

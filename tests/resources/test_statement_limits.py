@@ -16,3 +16,9 @@ def test_struct_type_that_doubles_at_each_level_is_refused(cloud):
         sql = f"SELECT {{'low': pair, 'high': pair}} AS pair FROM ({sql})"
     process = run_limited_query(cloud, sql, "--dry-run", "--timeout=10m", cpu_seconds=10)
     assert "exceeds the limit of 10000 fields in a type" in process.stderr
+
+
+def test_summarize_of_hundreds_of_columns_is_planned(cloud, tmp_path):
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {f"c{index}": [1, 2, 3] for index in range(300)}})
+    process = run_limited_query(cloud, "SUMMARIZE t", "--dry-run", "--timeout=10m", cpu_seconds=20)
+    assert process.returncode == 0, process.stderr

@@ -13,6 +13,7 @@ use coldq_scan::{TableScanExec, is_nondecreasing};
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use datafusion::arrow::compute::{SortOptions, cast};
 use datafusion::arrow::datatypes::{DataType, Int64Type, Schema, TimeUnit};
+use datafusion::common::JoinType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
@@ -22,6 +23,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -193,9 +195,16 @@ pub(crate) fn trace_time_bounds(expression: &Expression, plan: &Plan, bodies: &T
     let Some(time_type) = Some(base.data_type(&source.schema())?).filter(is_cell_time_type) else {
         return Ok(UNBOUNDED);
     };
+    // A column of an outer join or a materialized table has only the literal rows of the child or body, which is searched
+    // next. A search at each node of a chain would take quadratic time.
+    let is_outer_join = |join: &HashJoinExec| matches!(join.join_type(), JoinType::Left | JoinType::Right);
+    let is_searched_in_child = base.is::<Column>()
+        && (source.is::<MaterializedCteScanExec>() || source.downcast_ref().is_some_and(is_outer_join));
     let bounds = if let Some(time) = get_integer_literal(&base, &time_type) {
         (time, time)
-    } else if let Some(times) = find_literal_rows(&source, &[Some(Arc::clone(&base))], bodies).remove(0) {
+    } else if !is_searched_in_child
+        && let Some(times) = find_literal_rows(&source, &[Some(Arc::clone(&base))], bodies).remove(0)
+    {
         compute_array_bounds(&times)?
     } else if let Some(column_index) = get_column_index(&base) {
         trace_column_bounds(&source, column_index, bodies)?

@@ -1,4 +1,4 @@
-//! Distributes an aggregate over a band join, without listing the pairs.
+//! Distributes an aggregate over a band join, without listing the pairs. An equi-join with many pairs is a band of width zero.
 //!
 //! | Strategy | When | What crosses an exchange |
 //! |---|---|---|
@@ -20,7 +20,8 @@ use datafusion::error::Result;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::empty::EmptyExec;
 
-use crate::cost::{MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
+use crate::columns::get_column_indices;
+use crate::cost::{AGGREGATE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::aggregate::{AggregateSize, create_aggregate};
 use crate::distribute::cell_join::MIN_CELL_JOIN_BYTES;
 use crate::distribute::cells::{
@@ -32,7 +33,7 @@ use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::union::relabel_fragment;
 use crate::distribute::{Distributor, RequiredProperties};
 use crate::physical::band::BandAggregation;
-use crate::row_pipeline::{list_columns, project_columns};
+use crate::row_pipeline::{RowPipeline, list_columns, project_columns, substitute_all};
 use crate::time_bounds::split_shift;
 
 /// For finding the slots, and again for each call.
@@ -59,14 +60,14 @@ struct States {
     scattered: Vec<Fragment>,
 }
 
+fn estimate_band_seconds(band: &BandAggregation, [left_row_count, right_row_count]: [f64; 2]) -> f64 {
+    let step_count = 1.0 + band.specification.calls.len() as f64;
+    step_count * (left_row_count * SECONDS_PER_LEFT_ROW + right_row_count * SECONDS_PER_RIGHT_ROW)
+}
+
 impl Aggregation<'_> {
     fn count_segments(&self) -> f64 {
         self.band.specification.thresholds.len() as f64 + 1.0
-    }
-
-    fn estimate_seconds(&self, [left_row_count, right_row_count]: [f64; 2]) -> f64 {
-        let step_count = 1.0 + self.band.specification.calls.len() as f64;
-        step_count * (left_row_count * SECONDS_PER_LEFT_ROW + right_row_count * SECONDS_PER_RIGHT_ROW)
     }
 
     fn create_plan(&self, mode: BandMode, inputs: [Plan; 2]) -> Result<Plan> {
@@ -75,8 +76,9 @@ impl Aggregation<'_> {
 
     /// Aggregates task `i` of `right` for task `i` of `left`.
     fn join_fragments(&self, mode: BandMode, left: Fragment, right: Fragment) -> Result<Fragment> {
-        let work_seconds =
-            left.work_seconds + right.work_seconds + self.estimate_seconds([left.row_count, right.row_count]);
+        let work_seconds = left.work_seconds
+            + right.work_seconds
+            + estimate_band_seconds(&self.band, [left.row_count, right.row_count]);
         let plan = self.create_plan(mode, [left.plan, right.plan])?;
         Ok(Fragment { work_seconds, ..Fragment::new(plan, left.task_count, left.row_count) })
     }
@@ -107,17 +109,26 @@ impl Aggregation<'_> {
 }
 
 impl Distributor {
-    /// Returns `None` if `node` has no band join below it, or needs its pairs.
+    /// Returns `None` if `node` has no band join or many-to-many equi-join below it, or needs its pairs.
     pub fn distribute_band_aggregate(
         &mut self,
         node: &AggregateExec,
         required: RequiredProperties,
     ) -> Result<Option<Relation>> {
+        let (mut bands, mut max_seconds) = (BandAggregation::list_choices(node)?, f64::INFINITY);
+        let pipeline = RowPipeline::decompose(node.input())?;
+        if bands.is_empty()
+            && let Some(pair_count) = self.estimator.estimate_many_to_many_pairs(&pipeline.source)?
+        {
+            bands = BandAggregation::list_equi_join_choices(node, pipeline)?;
+            max_seconds = pair_count * AGGREGATE_SECONDS_PER_ROW;
+        }
         let mut choices = Vec::new();
-        for band in BandAggregation::list_choices(node)? {
+        for band in bands {
             let [left, right] = band.get_inputs(&band.join).map(|input| self.estimator.estimate_row_count(&input));
             choices.push(([left?, right?], band));
         }
+        choices.retain(|(row_counts, band)| estimate_band_seconds(band, *row_counts) <= max_seconds);
         // Cells need a right time.
         if choices.iter().any(|(_, band)| band.specification.right_bounds.is_none()) {
             choices.retain(|(_, band)| band.specification.right_bounds.is_none());
@@ -131,8 +142,8 @@ impl Distributor {
         let (left_keys, segment_count) = band.separate_group_keys();
         let group_count = segment_count as f64 * self.estimator.estimate_distinct_count(&left_keys, &inputs[0])?;
         let aggregation = Aggregation { node, band, inputs, row_counts };
-        let seconds =
-            aggregation.estimate_seconds(row_counts) + group_count * (MERGE_SECONDS_PER_ROW + required.seconds_per_row);
+        let seconds = estimate_band_seconds(&aggregation.band, row_counts)
+            + group_count * (MERGE_SECONDS_PER_ROW + required.seconds_per_row);
         let mut states = match self.aggregate_bands_in_cells(&aggregation, seconds)? {
             Some(states) => states,
             None => self.aggregate_joined_bands(&aggregation, &join, seconds)?,
@@ -161,7 +172,10 @@ impl Distributor {
     fn aggregate_joined_bands(&mut self, aggregation: &Aggregation<'_>, join: &Plan, seconds: f64) -> Result<States> {
         let pair_count = self.estimator.estimate_row_count(join)?.max(1.0);
         let pairs = self.distribute_join(join, RequiredProperties::unordered(seconds / pair_count))?;
-        let states = pairs.map_fragments(|pairs| {
+        let columns = RowPipeline::decompose(aggregation.node.input())?.columns;
+        let group_keys = substitute_all(&aggregation.node.group_expr().input_exprs(), &columns)?;
+        let is_partitioned = pairs.is_partitioned_by(&get_column_indices(&group_keys));
+        let mut states = pairs.map_fragments(|pairs| {
             if BandJoin::find_in(&pairs.plan).is_none() {
                 return internal_err!("a fragment of a band join ends with {}", pairs.plan.name());
             }
@@ -173,7 +187,8 @@ impl Distributor {
                 &[],
             ))
         })?;
-        Ok(States { local: None, scattered: states.fragments })
+        let local = states.fragments.pop_if(|_| is_partitioned).map(|rows| Fragment { is_splittable: false, ..rows });
+        Ok(States { local, scattered: states.fragments })
     }
 
     /// Returns `None` unless the larger input is a table that can be read in cells, and the other cannot be broadcast.
@@ -320,7 +335,7 @@ impl Distributor {
                 Fragment::new(self.broadcast(summaries, deferred.task_count)?, deferred.task_count, summary_count);
             [deferred, summaries]
         } else {
-            let seconds = aggregation.estimate_seconds([crossing_count, summary_count]);
+            let seconds = estimate_band_seconds(&aggregation.band, [crossing_count, summary_count]);
             let task_count =
                 self.cost_model.choose_consumer_count(deferred.get_byte_count() + summaries.get_byte_count(), seconds);
             let task_count = self.choose_elastic_width(task_count, &[&deferred]);

@@ -32,7 +32,7 @@ use crate::row_pipeline::RowPipeline;
 /// The bytes in memory above which an input with join keys is not broadcast.
 const MAX_BROADCAST_BYTES: f64 = MAX_TASK_INPUT_BYTES / 3.0;
 /// With this many rows for each key on average, one key may overload its task.
-const MIN_ROWS_PER_SKEWED_KEY: f64 = 100.0;
+pub(crate) const MIN_ROWS_PER_SKEWED_KEY: f64 = 100.0;
 
 /// Of two inputs of similar expected size, the one whose filter may select outliers is likely the smaller. Its low
 /// estimate counts down to this fraction of the expected one.

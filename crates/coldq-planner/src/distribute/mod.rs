@@ -15,7 +15,7 @@ mod cell_join;
 mod cell_sort;
 pub(crate) mod cells;
 pub(crate) mod exchange;
-mod join;
+pub(crate) mod join;
 mod join_bloom_filter;
 pub(crate) mod join_filter;
 mod join_inputs;

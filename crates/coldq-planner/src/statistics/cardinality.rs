@@ -303,7 +303,7 @@ fn count_join_rows(join_type: JoinType, left_row_count: f64, right_row_count: f6
 }
 
 /// Returns an upper estimate of the distinct values of `expression`, if the statistics give one.
-fn count_distinct_values(expression: &Expression, schema: &Schema, statistics: &Statistics) -> Option<f64> {
+pub(super) fn count_distinct_values(expression: &Expression, schema: &Schema, statistics: &Statistics) -> Option<f64> {
     if let Some(column_index) = get_column_index(expression) {
         return count_column_values(statistics.column_statistics.get(column_index)?);
     }

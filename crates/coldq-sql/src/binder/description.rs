@@ -61,7 +61,9 @@ impl Binder<'_> {
             relation.columns.push(ScopeColumn::new(*name, scope.resolver.create_case(branches, None)?));
         }
         let (summary, _) = scope.plan_aggregation(input.plan, &Grouping::from_keys(Vec::new()))?;
-        relation.plan = plan::join(relation.plan, summary, JoinType::Inner, [])?;
+        // `summary` always has one row. Above an inner join, DataFusion would track each of its columns as a constant, and
+        // hash every `CASE` once for each.
+        relation.plan = plan::join(relation.plan, summary, JoinType::Left, [])?;
         self.project_columns(relation)
     }
 

@@ -103,11 +103,14 @@ fn restrict_times(
 ) -> Result<Option<Plan>> {
     let mut result: Option<Plan> = None;
     for condition in &requirement.times {
-        let [first_bounds, last_bounds] = condition.source.ranges[0].each_ref().map(|bound| match bound {
+        let trace_bound = |bound: &Option<(Expression, i64)>| match bound {
             Some((time, shift)) => trace_time_bounds(time, other, bodies).map(|bounds| shift_bounds(bounds, *shift)),
             None => Ok((i64::MIN, i64::MAX)),
-        });
-        let limits = [(Comparison::GtEq, first_bounds?.0), (Comparison::LtEq, last_bounds?.1)];
+        };
+        let [first, last] = &condition.source.ranges[0];
+        let first_bounds = trace_bound(first)?;
+        let last_bounds = if first == last { first_bounds } else { trace_bound(last)? };
+        let limits = [(Comparison::GtEq, first_bounds.0), (Comparison::LtEq, last_bounds.1)];
         let values = KeyAndTime { key: None, time: condition.time.clone(), is_below_operator: false };
         let restricted = rewrite_source_scans(result.as_ref().unwrap_or(input), values, &mut |scan, values| {
             let Some(time) = values.time else { return Ok(None) };

@@ -25,6 +25,7 @@ use itertools::Itertools;
 
 use super::conditions::{ThresholdCollector, assume_condition, find_left_condition};
 use super::detect_band_join;
+use super::equality::add_zero_width_band;
 use crate::columns::{create_column, get_column_index, get_column_indices};
 use crate::row_pipeline::{RowPipeline, list_columns, substitute_columns};
 use crate::time_bounds::split_shift;
@@ -287,7 +288,18 @@ impl CallBuilder<'_> {
 impl BandAggregation {
     /// Lists the ways to compute `aggregate` without pairs: at most one for each choice of the left input.
     pub fn list_choices(aggregate: &AggregateExec) -> Result<Vec<Self>> {
-        let pipeline = RowPipeline::decompose(aggregate.input())?;
+        Self::list_choices_over(aggregate, &RowPipeline::decompose(aggregate.input())?)
+    }
+
+    /// Like [`Self::list_choices`], if `pipeline`, the input of `aggregate`, starts with an equi-join.
+    pub fn list_equi_join_choices(aggregate: &AggregateExec, pipeline: RowPipeline) -> Result<Vec<Self>> {
+        match add_zero_width_band(&pipeline.source)? {
+            Some(source) => Self::list_choices_over(aggregate, &RowPipeline { source, ..pipeline }),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    fn list_choices_over(aggregate: &AggregateExec, pipeline: &RowPipeline) -> Result<Vec<Self>> {
         let is_plain = pipeline.filters.is_empty()
             && pipeline.source.fetch().is_none()
             && !aggregate.group_expr().has_grouping_set();
@@ -295,7 +307,7 @@ impl BandAggregation {
             .filter(|band| is_plain && band.has_pair_output && band.filter.is_none())
         {
             Some(band) => {
-                (0..2).filter_map(|side| Self::detect(aggregate, &pipeline, &band, side).transpose()).collect()
+                (0..2).filter_map(|side| Self::detect(aggregate, pipeline, &band, side).transpose()).collect()
             }
             None => Ok(Vec::new()),
         }

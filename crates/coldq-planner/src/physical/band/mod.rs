@@ -3,6 +3,7 @@
 mod aggregation;
 mod conditions;
 mod difference;
+mod equality;
 mod open_bounds;
 #[cfg(test)]
 mod tests;
