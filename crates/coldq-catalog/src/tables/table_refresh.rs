@@ -239,7 +239,7 @@ impl Listing {
         state: &TableState,
     ) -> Result<Self> {
         let is_created = files
-            .is_some_and(|files| state.is_created_table(&files.table.record) && files.table.record.url == source.url);
+            .is_some_and(|files| state.is_created_table(files.table.record) && files.table.record.url == source.url);
         let list_candidates =
             async { OptionFuture::from((!is_created).then(|| context.list_candidates(source))).await.transpose() };
         let find_written_changes = async {
