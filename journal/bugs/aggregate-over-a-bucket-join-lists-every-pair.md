@@ -24,3 +24,7 @@ CPU seconds of the workers, in release builds on one shared machine. The first r
 | The same | second, `t.symbol` | 2.3 to 2.5 | 2.6 |
 
 The last two rows are the cost: near the threshold, the band takes up to a fifth more. A bucket of a millisecond keeps the hash join.
+
+**Open regression,** found by the model that tested this fix (FXM1). The band is chosen from a high estimate, and its cost ignores memory. If the left rows do not fit, it passes over all right rows for each chunk.
+Twelve million generated rows with two for each key took 3 s on 256 MB workers, and now time out; 50 million took 8 s at the default size, and now take 45 s. The fix stays, because the old fault stopped a common query on real days.
+No fix was tried. `tests/known_issues/test_bucket_join_issues.py` shows the choice.

@@ -260,7 +260,7 @@ def test_restore_says_that_an_ambiguous_day_column_may_relate_the_next_day(table
     assert sorted(read_ids(table)) == [1, 2, 3]
 
 
-@pytest.mark.parametrize("directory", ["date=2026-01-05/hour={}", "year=2026/month=01/date=2026-01-05/venue=1/hh={}"])
+@pytest.mark.parametrize("directory", ["date=2026-01-05/hour={}", "date=2026-01-05/venue=1/hh={}"])
 def test_next_hour_of_the_day_directory_needs_no_decision(table, directory):
     table.put_file(f"{directory.format(10)}/a.parquet", id=[1, 2])
     table.add_files("--day-column", "date")
@@ -272,7 +272,10 @@ def test_next_hour_of_the_day_directory_needs_no_decision(table, directory):
     assert sorted(read_ids(table)) == [2, 3, 4, 5]
 
 
-@pytest.mark.parametrize("directory", ["load_hour={}", "load_date=2026-01-06/hour={}", "yyyy=2026/mm=01/dd=06/hh={}"])
+@pytest.mark.parametrize(
+    "directory",
+    ["load_hour={}", "load_date=2026-01-06/hour={}", "yyyy=2026/mm=01/dd=06/hh={}", "year=2026/doy=6/hour={}"],
+)
 def test_load_hour_below_the_day_directory_does_not_hide_a_redelivery(table, directory):
     table.put_file(f"date=2026-01-05/{directory.format(10)}/a.parquet", id=[1, 2])
     table.add_files("--day-column", "date")
