@@ -18,3 +18,6 @@ The prefetch window took the delay of throttled requests for a congested link, a
 | | 100 | 0.2 s | 1.2 s, 213 | 0.8 s, 179 |
 
 **Cost.** Mild throttling now takes a tenth longer where the link is saturated too. The two changes were not measured separately.
+
+**Still open.** In the tester's script, one run on 32 cores, the longest of forty scans took 13.7 s, and each needed 2,670 served GETs; the report had 26 s and 4,306. That narrowly misses the script's bound, three quarters of one scan's GETs, and 44% of the requests are still throttled.
+That depends on the machine's load, so it has no expected failure.
