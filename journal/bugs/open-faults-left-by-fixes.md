@@ -8,6 +8,7 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | [ADM2](gc-missed-backup-leases.md) | A denied listing counts as no backup lease | the same |
 | [ADM1](guesses-about-integer-times-removed-questions.md) | Times of day within 00:16:40 to 01:08:22 count as epoch times | `test_table_upkeep_issues.py` |
 | [Load dates](load-date-directory-hid-a-redelivery.md) | Without `--day-column`, `ds=` hides a redelivery | the same |
+| [FXI4](load-hour-beside-a-year-hides-a-redelivery.md) | After `--day-column date`, the next `hour=` of a day with deleted rows needs a decision | the same |
 | [Temporary tables](later-write-of-a-text-lost-an-insertion.md) | A write from one of an earlier call removes an insertion | `test_temporary_table_issues.py` |
 | [PYC5](naive-timestamp-zone-depended-on-its-digits.md) | Naive timestamps of different units get different zones | `test_parameter_issues.py` |
 | [PYC7](uuids-and-zoned-times-lost-their-type-in-outputs.md) | A UUID partition key is read back as text | `test_export_issues.py` |

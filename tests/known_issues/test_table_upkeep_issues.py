@@ -13,6 +13,7 @@ from tests.support.multipart_uploads import upload_in_parts
 from tests.support.old_catalogs import OldCatalog, read_objects
 from tests.support.optimized_tables import Table
 from tests.support.parquet_files import encode_file
+from tests.tables.test_ambiguous_days import HOUR_DIRECTORIES
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="fastparquet gives a categorical the same index")
@@ -116,6 +117,23 @@ def test_next_day_in_numbered_shards_needs_no_decision(cloud):
     table.put_file("year=2026/month=1/shard=3/b.parquet", id=[2], ts=[datetime(2026, 1, 6, 10)])
     table.add_files(check=False)
     assert table.run_sql("SELECT id FROM t") == ["2"]
+    table.put_file("year=2026/month=1/shard=3/c.parquet", id=[1, 4], ts=[datetime(2026, 1, 5, 10)] * 2)
+    table.assert_refresh_fails("may repeat", "t")
+    assert table.run_sql("SELECT id FROM t") == ["2"]
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="a redelivery under the next load hour looks the same")
+@pytest.mark.parametrize("directory", HOUR_DIRECTORIES)
+def test_next_hour_of_the_day_directory_needs_no_decision(cloud, directory):
+    table = Table(cloud)
+    table.put_file(f"{directory.format(10)}/a.parquet", id=[1, 2])
+    table.add_files("--day-column", "date")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file(f"{directory.format(11)}/a.parquet", id=[3, 4, 5])
+    table.refresh_files()
+    table.put_file(f"{directory.format(10)}/b.parquet", id=[1, 2, 6])
+    table.assert_refresh_fails("may repeat", "t")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["2", "3", "4", "5"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch milliseconds also fit nanoseconds since midnight")

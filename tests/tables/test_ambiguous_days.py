@@ -182,6 +182,20 @@ def test_promotion_judges_consecutive_files_by_their_event_times(table, hour, lo
     assert table.promote_parts("--all", check=False).returncode == return_code
 
 
+@pytest.mark.parametrize("options", [[], ["--day-column", "ts"]])
+def test_redelivery_in_numbered_shards_is_refused_after_the_next_day(table, options):
+    directory = "year=2026/month=1/shard=3"
+    table.put_file(f"{directory}/a", id=[1, 2], ts=TIMES)
+    table.add_files(*options)
+    table.run_sql("DELETE FROM t")
+    table.put_file(f"{directory}/b", id=[3], ts=[datetime(2026, 1, 6, 9)])
+    decisions = [*name_files(table, "--accept", f"{directory}/b"), *name_files(table, "--retire", f"{directory}/a")]
+    table.refresh_files(*([] if options else decisions))
+    table.put_file(f"{directory}/c", id=[1, 2, 4], ts=[*TIMES, TIMES[1]])
+    table.assert_refresh_fails("may repeat", "t")
+    assert read_ids(table) == [3]
+
+
 @pytest.mark.parametrize(
     "directory",
     [
@@ -260,16 +274,39 @@ def test_restore_says_that_an_ambiguous_day_column_may_relate_the_next_day(table
     assert sorted(read_ids(table)) == [1, 2, 3]
 
 
-@pytest.mark.parametrize("directory", ["date=2026-01-05/hour={}", "date=2026-01-05/venue=1/hh={}"])
-def test_next_hour_of_the_day_directory_needs_no_decision(table, directory):
-    table.put_file(f"{directory.format(10)}/a.parquet", id=[1, 2])
+HOUR_DIRECTORIES = [
+    "date=2026-01-05/hour={}",
+    "date=2026-01-05/venue=1/hh={}",
+    "year=2026/month=01/date=2026-01-05/venue=1/hh={}",
+]
+
+
+@pytest.mark.parametrize("directory", HOUR_DIRECTORIES)
+@pytest.mark.parametrize("remedy", ["--day-column", "--sort-by"])
+def test_refusal_of_the_next_hour_names_a_remedy(table, directory, remedy):
+    def put_hour(name, hour, event_hour, ids):
+        table.put_file(f"{directory.format(hour)}/{name}", id=ids, ts=[datetime(2026, 1, 5, event_hour)] * len(ids))
+
+    put_hour("a.parquet", 10, 10, [1, 2])
     table.add_files("--day-column", "date")
     table.run_sql("DELETE FROM t WHERE id = 1")
-    table.put_file(f"{directory.format(11)}/a.parquet", id=[3, 4, 5])
-    table.refresh_files()
-    table.put_file(f"{directory.format(10)}/b.parquet", id=[1, 2, 6])
+    put_hour("a.parquet", 11, 11, [3, 4, 5])
+    assert f"`{remedy}`" in table.assert_refresh_fails("may be the time of a delivery", "t")
+    if remedy == "--sort-by":
+        table.optimize_files("--partition-by", "date", "--sort-by", "id,ts")
+    table.refresh_files(*["--day-column", "ts"] * (remedy == "--day-column"))
+    put_hour("b.parquet", 12, 10, [1, 2, 6])
     table.assert_refresh_fails("may repeat", "t")
     assert sorted(read_ids(table)) == [2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("load_day", ["yr=2026/doy=6", "2026/01/06", "load=06-01-2026", "jahr=2026/monat=1/tag=6"])
+def test_load_hour_beside_an_unrecognized_date_does_not_hide_a_redelivery(table, load_day):
+    table.put_file(f"{load_day}/hour=10/trade_date=2026-01-05/a.parquet", id=[1, 2])
+    table.add_files("--day-column", "trade_date")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file(f"{load_day}/hour=11/trade_date=2026-01-05/b.parquet", id=[1, 2, 3])
+    table.assert_refresh_fails("may repeat", "t")
 
 
 @pytest.mark.parametrize(

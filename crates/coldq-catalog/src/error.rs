@@ -46,6 +46,18 @@ pub fn format_day_hint(day_columns: Option<&[String]>) -> String {
     format!(". {cause}, until `--day-column COLUMN` stores which column has the day")
 }
 
+fn format_delivery_hint(delivery_columns: &[String]) -> String {
+    if delivery_columns.is_empty() {
+        return String::new();
+    }
+    format!(
+        ". A difference in {} does not count, since that may be the time of a delivery. Files of one day need no decision \
+         if their event times do not overlap, and that column is the `--day-column`, or a timestamp in `--sort-by` of \
+         `coldq table optimize`",
+        format_keys(delivery_columns)
+    )
+}
+
 fn format_keys(keys: &[String]) -> String {
     let names = format_all_keys(&keys[..keys.len().min(MAX_NAMED_KEY_COUNT)]);
     match keys.len().saturating_sub(MAX_NAMED_KEY_COUNT) {
@@ -137,11 +149,12 @@ pub enum CatalogError {
         "the new files {} may repeat rows of {}, which were retired or lost rows; skip each with `--retire KEY` if the \
          table keeps its rows, or add all its rows with `--accept KEY` (row_count={row_count} in total). That removes no \
          promoted row, so DELETE those that it replaces first, and afterwards repeat any DELETE that should apply to it. \
-         A KEY that ends in `/` names a directory's new files{}{}",
+         A KEY that ends in `/` names a directory's new files{}{}{}",
         format_all_keys(added_keys),
         format_keys(retired_keys),
         format_removal_hint(removed_keys),
-        format_day_hint(day_columns.as_deref())
+        format_day_hint(day_columns.as_deref()),
+        format_delivery_hint(delivery_columns)
     )]
     RetiredRowsReturned {
         added_keys: Vec<String>,
@@ -150,6 +163,8 @@ pub enum CatalogError {
         /// The base files that the refresh would remove or overwrite.
         removed_keys: Vec<String>,
         day_columns: Option<Vec<String>>,
+        /// The columns that separate no files, because they may have the time of a delivery.
+        delivery_columns: Vec<String>,
     },
 
     #[error(

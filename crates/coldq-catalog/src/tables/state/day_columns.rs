@@ -229,20 +229,12 @@ impl<'a> DayColumns<'a> {
                 || column.is_partition && state.iterate_directory_values(column).any(starts_with_date)
         };
         let other_columns = self.columns.iter().filter(|column| !own_columns.contains(column));
-        let has_calendar_name = |column: &TableColumn| {
-            let word_lists: [&[&str]; 2] = [&YEAR_OR_MONTH_WORDS, &CALENDAR_WORDS];
-            word_lists.iter().any(|words| column.strip_last_word(words).is_some())
-        };
-        // In `date=2026-01-05/hour=09/`, there is no part of another date to which the hour could belong.
-        let is_date_part = |column: &TableColumn| has_partition_days(column) || has_calendar_name(column);
-        let has_own_hours = declared.is_partition
-            && !other_columns.clone().any(|column| column.partitions_table(order) && is_date_part(column));
         let may_have_delivery_days = |column: &&TableColumn| {
             if !column.partitions_table(order) {
                 return column.data_type == DataType::Date32 && column.is_named_in(&order.sort_columns);
             }
-            let is_own_hour = has_own_hours && column.has_event_name(&HOUR_WORDS);
-            is_date_part(column) || column.strip_last_word(&HOUR_WORDS).is_some() && !is_own_hour
+            let word_lists: [&[&str]; 3] = [&YEAR_OR_MONTH_WORDS, &CALENDAR_WORDS, &HOUR_WORDS];
+            has_partition_days(column) || word_lists.iter().any(|words| column.strip_last_word(words).is_some())
         };
         other_columns.filter(may_have_delivery_days).collect()
     }

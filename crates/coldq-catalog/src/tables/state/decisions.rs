@@ -118,6 +118,7 @@ impl<'a> PendingDecisions<'a> {
                     row_count: files.iter().map(|file| file.row_count).sum(),
                     retired_keys: retired_keys.into_iter().sorted().dedup().collect(),
                     day_columns: days.list_ambiguous_names(),
+                    delivery_columns: days.delivery_columns.iter().map(|column| column.name.clone()).collect(),
                 });
             }
         }
