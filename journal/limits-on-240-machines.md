@@ -23,5 +23,4 @@ Analysts' answers were compared with those of the first run without faults, not 
 - The last load asks for more than the cluster has: the aggregate alone keeps it busy for over a minute. A query that runs for over 25 s no longer holds the queue, so the analysts share the cores with it.
   No fix is planned. Holding them back would fail them too.
 - **WAV1.** In waves, the distinct count's second stage had no backup, and its longest task took 54 s against a mean of 7. Without waves it had 46 backups, and its longest task took 21 s.
-  The attempts were not saved, so the cause is unknown, and it has no test. A simulation of an eighth of it took 45, 46 and 57 s in waves and 43 to 44 s without, and did call helpers.
-  One candidate is that a single refused call makes a parent treat the account as full, after which only slow workers' tasks are divided. The next run should keep `--timeline`.
+  [Its first stage had used all permits for helpers.](bugs/waves-waited-for-slow-workers.md)

@@ -11,3 +11,7 @@
 **Test.** `garbage_collection_keeps_the_inputs_of_a_waiting_query`.
 
 That tester also suspected that a distant client never measures its query's weight within a second. It now has 3 s. That has no test.
+
+**Still open** (the model that recorded requests, REQ1). The ticket of a client that pauses for over 6 s expires, so `gc` can then delete its inputs, and the query fails with an error that says so. A client that pauses while it plans has always had that gap.
+Keeping such a ticket until its query's deadline would close it. But `gc` would then leave the ticket of a killed client, against the promise that it removes all scratch, and nothing in the store tells the two clients apart.
+The expected failure is `garbage_collection_keeps_the_inputs_of_a_waiting_query_whose_client_pauses`.

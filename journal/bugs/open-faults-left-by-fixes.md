@@ -41,7 +41,7 @@ A fix of ADM2 must also change `test_backup_lease_of_an_enclosing_url_defers_del
 |---|---|
 | [Deletions on a disk without a free byte can wait](../store-full-disks.md#evidence-and-limits) | It was seen once in six runs, under overload. Its likely cause depends on how many pages a replica has not yet written |
 | An upload or a download times out on a slow link | It depends on timing, so the expected failures in `test_network_issues.py` are not strict |
-| A large shuffle waits for one long task of its last wave; queued wide queries time out | Both depend on load |
+| Queued wide queries time out | It depends on the load |
 | [Superset rewrites custom SQL with a comment](superset-changed-texts-and-failed-writes.md); [an `INSERT` fails beside two changes of its columns](insertion-fails-beside-added-column.md); [a query without a record lacks its SQL in the history](query-without-a-record.md); [a view's step with 200,000 partitions fails](large-views-never-refreshed.md); [a distinct aggregate with `EXCLUDE` is quadratic](sliding-quantiles-read-each-frame.md) | No test has been written |
 
 A windowed `quantile_disc` orders intervals by length, unlike DuckDB's. That is intended, and `docs/sql.md` lists it.

@@ -12,7 +12,7 @@
 //! | The same of a parent of planned waves | The same | W x 15 |
 //! | Any other replacement | That, and a permit | W / 4 + 15 |
 //! | Helper | A permit for every four calls, and one backup | 5 x (W / 4 + 8) |
-//! | Helper of an underestimated task or a slow worker, or in waves | The same | 5 x 128 |
+//! | Helper of an underestimated task or a slow worker | The same | 5 x 128 |
 //!
 //! In a phase with waves, W counts only the parents. Each generation of a parent, and each of the launcher's
 //! retries of one, claims its queue, and then makes one call
@@ -48,7 +48,7 @@ const MAX_TIME_LIMIT: Duration = Duration::from_mins(15);
 pub enum PermitKind {
     Replacement,
     Helpers,
-    /// For helpers whose need does not follow from W: those of underestimated tasks, of slow workers, and in waves.
+    /// For helpers whose need does not follow from W: those of underestimated tasks and of slow workers.
     ExtraHelpers,
     /// Lets a supervisor act promptly on a verdict. More verdicts than faults explain have a common cause: overload.
     Verdict,

@@ -239,7 +239,9 @@ impl Worker {
             let estimate = history.add_sample(self.sample_rate(attempt, seconds));
             *predicted_end.lock() =
                 estimate.has_rate.then(|| Instant::now() + Duration::from_secs_f64(estimate.remaining_seconds));
-            self.abandon_slow_task(task, &estimate).await;
+            if self.is_task_queued_behind(true) {
+                self.abandon_slow_task(task, &estimate, None).await;
+            }
             // Helpers would be throttled or wait for producers too.
             let previous_count = std::mem::replace(&mut throttled_count, self.measure_usage().throttled_request_count);
             if throttled_count > previous_count
@@ -279,6 +281,11 @@ impl Worker {
             if query.is_launch_throttled.load(Ordering::Relaxed) {
                 continue;
             }
+            if max_piece_count == 0 {
+                let seconds =
+                    HELPER_OVERHEAD_SECONDS + estimate.finished_work_seconds + estimate.remaining_work_seconds;
+                self.abandon_slow_task(task, &estimate, Some(Duration::from_secs_f64(seconds))).await;
+            }
             let conditions = Conditions { max_piece_count, ..conditions };
             if let Some(plan) = conditions.plan_split(committed_fraction).filter(|_| max_piece_count > 0) {
                 tracing::debug!(?task, ?conditions, committed_fraction, ?plan, "dividing a task");
@@ -289,8 +296,7 @@ impl Worker {
 
     /// Returns for how many of `count` helpers it got permits.
     pub async fn acquire_helpers(&self, count: u32, has_local_cause: bool) -> u32 {
-        let has_waves = self.query.plan.phases.list_phases().any(|phase| phase.has_waves());
-        let kind = if has_local_cause || has_waves { PermitKind::ExtraHelpers } else { PermitKind::Helpers };
+        let kind = if has_local_cause { PermitKind::ExtraHelpers } else { PermitKind::Helpers };
         let permits = (0..count.div_ceil(HELPERS_PER_PERMIT)).map(|_| self.query.acquire_permit(kind));
         count.min(join_all(permits).await.into_iter().map(u32::from).sum::<u32>() * HELPERS_PER_PERMIT)
     }

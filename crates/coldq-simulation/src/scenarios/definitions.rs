@@ -52,6 +52,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create("scan-984", "28.6", Cluster::ONE_CORE_984, model_aggregate(2000, 478.0 * GB, 3915.0, Division::Resumes)),
         create("asof-984", "38.0", Cluster::ONE_CORE_984, model_aggregate(1803, 268.0 * GB, 5253.0, Division::Repeats)),
         create("shuffle-984", "over 60", Cluster::ONE_CORE_984, model_large_shuffle()),
+        Scenario { timeout_seconds: 300, ..create("waves-240", "40; 109", Cluster::UNEVEN_240, model_text_count()) },
         in_waves("waves-scan-8k", model_aggregate(8000, 2e3 * GB, 16e3, Division::Resumes)),
         in_waves("waves-scan-20k", model_aggregate(20_000, 2e3 * GB, 16e3, Division::Resumes)),
         in_waves("waves-scan-100k", model_aggregate(100_000, 10e3 * GB, 80e3, Division::Resumes)),
@@ -187,6 +188,14 @@ fn model_large_shuffle() -> QueryModel {
     QueryModel::new([
         StageModel::new_scan(2000, 46.0 * GB, 2450.0).with_output(11.6e9, 82.0 * GB),
         StageModel { cpu_estimate_factor: 0.44, ..distinct },
+    ])
+}
+
+/// A distinct count of 11.5 billion texts. It was measured in one wave, and with a `max_running_task_count` of 480.
+fn model_text_count() -> QueryModel {
+    QueryModel::new([
+        StageModel::new_scan(960, 55.0 * GB, 3000.0).with_output(11.5e9, 68.0 * GB),
+        StageModel { is_elastic: false, ..StageModel::new_consumer("distinct", &[0], 960, 3000.0) },
     ])
 }
 

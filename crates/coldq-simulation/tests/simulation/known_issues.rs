@@ -235,3 +235,29 @@ fn no_watchdog_starts_long_after_a_query_that_held_every_slot() {
     assert_eq!(measure_start_delay(100, 8.0), Some(Duration::ZERO), "control");
     assert!(measure_start_delay(1, 8.0) < Some(Duration::from_secs(5)), "a watchdog started late");
 }
+
+/// Known issue: only its ticket names the inputs of a waiting query, and that expires.
+#[test]
+#[should_panic(expected = "gc has deleted the input of a paused client")]
+fn garbage_collection_keeps_the_inputs_of_a_waiting_query_whose_client_pauses() {
+    let [long_workload, short_workload] = [30.0, 0.1].map(|seconds| build_workload(Shape::Aggregate, 32, seconds));
+    let count_deleted_results = |pause_seconds| {
+        simulate(create_profile(|_| {}), async |world| {
+            let create_request = || QueryRequest { joins_queue: true, ..world.create_request(TIMEOUT * 3) };
+            let policy = coldq_runtime::Policy { max_contended_query_count: 1, ..Default::default() };
+            let client = world.start_client().with_policy(policy);
+            let input = client.submit_query(create_request(), &short_workload.graph).await?;
+            input.wait_for_outcome().await?;
+            world.wait_until_idle().await;
+            drop(client.submit_query(create_request(), &long_workload.graph).await?);
+            let request = QueryRequest { input_query_ids: vec![input.get_record().query_id], ..create_request() };
+            let mut submission = std::pin::pin!(client.submit_query(request, &short_workload.graph));
+            assert!(tokio::time::timeout(Duration::from_millis(500), &mut submission).await.is_err(), "control");
+            sleep(Duration::from_secs(pause_seconds)).await;
+            client.collect_garbage().await?;
+            Ok(client.delete_old_results(Duration::ZERO).await?)
+        })
+    };
+    assert_eq!(count_deleted_results(1), 0, "control");
+    assert_eq!(count_deleted_results(8), 0, "gc has deleted the input of a paused client");
+}

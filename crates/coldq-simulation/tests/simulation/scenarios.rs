@@ -75,3 +75,15 @@ fn answers_survive_faults_and_splits_and_repeat_exactly() {
         assert_eq!(run_scenario(&scenario, 0), runs[0]);
     }
 }
+
+/// Each stage's last wave has more lagging tasks than the query has permits. A slow worker needs 50 s for its task.
+#[test]
+fn shuffle_in_waves_does_not_wait_for_its_slow_workers() {
+    let scenario = list_scenarios().into_iter().find(|scenario| scenario.name == "waves-240").unwrap();
+    let policy = Policy { max_running_task_count: Some(480), ..Policy::default() };
+
+    let run = scenario.run_seed(0, &policy).unwrap().queries.remove(0);
+
+    assert_eq!(run.error, None);
+    assert!(run.latency_seconds < 65.0, "latency_seconds={}", run.latency_seconds);
+}

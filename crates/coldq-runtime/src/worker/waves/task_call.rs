@@ -91,14 +91,15 @@ impl Worker {
             || matches!(self.role, Role::Task(call) if call.is_account_full && !is_slow)
     }
 
-    /// Ends a slow invocation whose parent has queued tasks. A new one ends sooner, and needs no further slot.
-    pub async fn abandon_slow_task(&self, task: TaskId, estimate: &Estimate) {
+    /// Ends a slow invocation that gets no helpers, if its parent's repetition would end sooner. That needs no further slot
+    /// and no permit. `repetition_duration` replaces the parent's estimate, which includes the waits for producers.
+    pub async fn abandon_slow_task(&self, task: TaskId, estimate: &Estimate, repetition_duration: Option<Duration>) {
         let remaining_time = Duration::from_secs_f64(estimate.remaining_seconds);
         if let Role::Task(call) = self.role
             && call.task == task
             && estimate.is_slow
-            && call.max_slow_duration.is_some_and(|duration| remaining_time > duration)
-            && self.is_task_queued_behind(true)
+            && let Some(max_duration) = call.max_slow_duration
+            && remaining_time > repetition_duration.map_or(max_duration, |duration| duration * 2)
         {
             match self.terminate_worker(WorkerEnd::WorkDone).await {}
         }
