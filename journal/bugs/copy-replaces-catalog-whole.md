@@ -16,4 +16,7 @@ A head is missing if only earlier releases wrote the catalog, or if the client w
 | Compare the reported outcomes with the versions at the first use after a copy | A backup in key order during a write has the same mismatch, and must open. `history` and `gc` already compare them: the write is `unknown`, and its files stay |
 | A bucket policy that requires `If-None-Match` on version records, and denies their deletion | `aws s3 sync` sends no such header by default, so it would also forbid restoring into an empty bucket |
 
+**What could detect it.** Under `COLDQ_URL`, only `Last-Modified` changes. That [shows a copy](restored-backup-dropped-a-promoted-day.md), but not what the destination held, and a restore into an empty location must open.
+In a versioned bucket, the noncurrent records under `catalog/versions/` are the lost history. Comparing them would refuse each intended restore there too, and needs `s3:ListBucketVersions` in every query. It was not built.
+
 **Test.** `tests/known_issues/test_replaced_catalog.py`, an expected failure.

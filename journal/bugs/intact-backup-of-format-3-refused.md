@@ -10,5 +10,7 @@
 Deleting the comparison would have hidden confirmed writes. Comparing each record's time with its creation fails if both histories are copies.
 
 **Limit.** If the older version added no written file, or the next one removed it, nothing proves the descent, and the backup is still refused. Deleting `catalog/latest` opens it.
+Only a record's hash of its parent could prove it in every case, and format 3 has none. Equal manifests do not, since both histories may keep a table from before their fork.
+Ascending commit times do not either, since the longer history may also be the later one.
 
 **Test.** `tests/catalog/test_diverged_histories.py::test_intact_backup_of_format_3_opens_although_its_records_were_copied_out_of_order`.

@@ -16,5 +16,6 @@ Ignoring every partition with digits: each later `venue=2/` of a day would need 
 **Cost.** After `--day-column`, a new `expiry=` directory of a day that has lost rows or was promoted needs `--accept`.
 
 **Open.** Without `--day-column`, `ds=` is trusted. A load *timestamp* in the stored order still separates files, since it looks like the event's time.
+Asking whenever a stored timestamp overlaps across two day directories was rejected without a trial: an expiry or a listing time in daily snapshots does so on every ordinary night, with the same statistics.
 
 **Tests.** In `tests/tables/test_ambiguous_days.py`.

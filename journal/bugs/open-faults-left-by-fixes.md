@@ -4,8 +4,6 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 
 | Note | Symptom | Test file |
 |---|---|---|
-| [ADM9](restored-backup-dropped-a-promoted-day.md) | A backup that is restored in place obeys a stored `--missing-files drop` | `test_backup_issues.py` |
-| [ADM2](gc-missed-backup-leases.md) | A denied listing counts as no backup lease | the same |
 | [ADM1](guesses-about-integer-times-removed-questions.md) | Times of day within 00:16:40 to 01:08:22 count as epoch times | `test_table_upkeep_issues.py` |
 | [Load dates](load-date-directory-hid-a-redelivery.md) | Without `--day-column`, `ds=` hides a redelivery | the same |
 | [FXI4](load-hour-beside-a-year-hides-a-redelivery.md) | After `--day-column date`, the next `hour=` of a day with deleted rows needs a decision | the same |
@@ -19,7 +17,6 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | [LIM9](csv-parsing-outside-the-timeout.md) | A local CSV file of 200,000 columns times out before its refusal | the same |
 
 LIM9 was reproduced with `--timeout=10s`. That depends on the machine's speed, so its test shows the cause instead: inference precedes the check of the column count.
-A fix of ADM2 must also change `test_backup_lease_of_an_enclosing_url_defers_deletion`, which requires that such credentials can collect.
 
 ## Found by testing the fixes
 

@@ -13,9 +13,10 @@ from email.utils import formatdate
 import pytest
 
 from harness.objects import get_root_key, list_paths, read_object, write_object
-from harness.process import build_environment, wait_until
+from harness.process import build_environment, run_coldq, wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request, start_proxy
+from harness.tools import create_faketime_variables
 from tests.support.backups import copy_paths, read_insertions
 
 LARGE_SQL = "SELECT random() AS r FROM range(200000)"
@@ -355,11 +356,14 @@ def test_backup_lease_of_an_enclosing_url_defers_deletion(installation, proxied_
     def deny_other_prefixes(request):
         is_denied = request.method == "GET" and "list-type" in request.target and "backup-" in request.target
         is_denied &= "alice" not in request.target
-        return create_s3_error(403, "AccessDenied") if is_denied else forward_request(request)
+        return create_s3_error(403, "AccessDenied") if is_denied else age_listings(age)(request)
 
-    proxied_cloud.client_proxy.handler = deny_other_prefixes
-    own.run_command("gc", "--version-retention=0s")
-    assert not list_table_files(own)
+    # Credentials that may not list the lease collect once it has certainly ended.
+    proxied_cloud.client_proxy.handler, arguments = deny_other_prefixes, ["gc", "--version-retention=0s"]
+    for age in (timedelta(days=0), timedelta(days=6), timedelta(days=8)):
+        variables = {**own.get_variables(arguments), **create_faketime_variables(f"+{age.days}d")}
+        process = run_coldq(*arguments, variables=variables)
+        assert "is denied" in process.stderr and bool(list_table_files(own)) == (age.days < 7)
 
 
 @pytest.mark.parametrize("wrong_clock", ["response", "lease"])

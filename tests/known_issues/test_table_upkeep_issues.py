@@ -2,11 +2,9 @@
 
 from datetime import datetime
 
-import pyarrow
 import pytest
 
 from harness.cloud import start_cloud
-from harness.objects import get_root_key, list_paths, read_object, write_object
 from harness.process import CommandError
 from tests.catalog.test_attached_catalogs import catalogs, check_deletion_beside_write  # noqa: F401
 from tests.support.multipart_uploads import upload_in_parts
@@ -144,37 +142,6 @@ def test_later_day_needs_no_decision_after_one_small_epoch_time(cloud):
     table.run_sql("DELETE FROM t WHERE id = 1")
     table.put_file("b.parquet", id=[3], ts=[start_ms + 30 * 86_400_000])
     assert table.add_files(check=False).returncode == 0
-
-
-def remove_catalog_root(record, root_url):
-    """Returns the version `record` as 75d8752 writes it: without Protobuf field 12, whose value is `root_url`."""
-    message = pyarrow.input_stream(pyarrow.py_buffer(record[4:]), compression="zstd").read()
-    prefix, suffix = message.split(bytes([12 << 3 | 2, len(root_url)]) + root_url.encode())
-    return record[:4] + pyarrow.compress(prefix + suffix, "zstd", asbytes=True)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the previous release's versions do not name their catalog"
-)
-def test_copy_of_a_version_of_the_previous_release_suspends_dropping_missing_files(cloud):
-    table = Table(cloud)
-    backup = Table(cloud, table.prefix)
-    for day in (1, 2):
-        table.put_file(f"day={day}/a.parquet", id=[day])
-    table.add_files("--missing-files", "drop")
-    table.optimize_files()
-    earlier_paths = set(list_paths(table.cloud))
-    table.run_sql("CREATE VIEW v AS SELECT 1")
-    root_url = f"s3://{cloud.bucket}/{get_root_key(table.cloud).rstrip('/')}/catalog/"
-    # The heads and `latest` would describe the unedited record.
-    for path in (path for path in list_paths(table.cloud) if "/versions/0-" not in path and path != "catalog/latest"):
-        body = read_object(table.cloud, path)
-        is_last_version = path.startswith("catalog/versions/") and path not in earlier_paths
-        write_object(backup.cloud, path, remove_catalog_root(body, root_url) if is_last_version else body)
-    table.promote_parts("--partition", "day=1")
-    table.delete_file("day=1/a.parquet")
-    backup.cloud.run_command("table", "refresh", check=False)
-    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a DELETE's own reads are checked only in its catalog")

@@ -19,6 +19,8 @@ pub struct ExpiryReport {
     pub deleted_files: Vec<ObjectSummary>,
     /// Set if a running backup has deferred the deletion.
     pub backup_lease: Option<ObjectLocation>,
+    /// Set if the denied listing of the leases at this enclosing URL has deferred some of the deletion.
+    pub denied_url: Option<ObjectLocation>,
 }
 
 /// Returns the directories above `url`, up to its bucket.
@@ -51,13 +53,19 @@ impl Connection {
         }
         let mut urls = catalog.list_installations(numbers.start).await?;
         urls.extend([self.deployment.root.join(""), self.get_catalog_url().clone()]);
+        let mut denied_url = None;
         for url in list_enclosing_urls(self.get_catalog_url()).iter().filter(|url| !urls.contains(url)) {
             match self.open_catalog(url).find_backup_lease(clock).await {
                 // The credentials may be limited to the catalog's own prefix.
-                Err(CatalogError::Store(error)) if error.get_code() == "AccessDenied" => {}
+                Err(CatalogError::Store(error)) if error.get_code() == "AccessDenied" => denied_url = Some(url.clone()),
                 Ok(None) => {}
                 lease => return Ok(ExpiryReport { backup_lease: lease?, ..ExpiryReport::default() }),
             }
+        }
+        if denied_url.is_some() {
+            let first_leased_number = catalog.find_first_leased_number(clock).await?;
+            denied_url.take_if(|_| first_leased_number >= numbers.end);
+            numbers.end = numbers.end.min(first_leased_number);
         }
         for url in &urls {
             match self.open_catalog(url).find_backup_lease(clock).await {
@@ -73,6 +81,7 @@ impl Connection {
             version_count,
             deleted_files: catalog.delete_expired_files(numbers).await?,
             backup_lease: None,
+            denied_url,
         })
     }
 }

@@ -83,10 +83,16 @@ pub async fn run_gc_command(
         print_message(&format!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result")));
     }
     if let Some(retention) = version_retention {
-        let ExpiryReport { version_count, deleted_files: files, backup_lease } =
+        let ExpiryReport { version_count, deleted_files: files, backup_lease, denied_url } =
             connection.expire_versions(retention).await?;
         if let Some(lease) = backup_lease {
             print_message(&format!("a backup holds the lease `{lease}`, so a later run deletes the expired files"));
+        } else if let Some(url) = denied_url {
+            print_message(&format!(
+                "listing `{}` is denied, so a backup may hold a lease there, and files stay for seven days after their \
+                 versions expire; allow s3:ListBucket for that prefix to delete them now",
+                url.join("catalog/retained/")
+            ));
         }
         print_message(&format!(
             "expired {} and deleted {} ({})",

@@ -170,7 +170,8 @@ impl TableRefresh {
         if let Some(record) = &converted {
             upgrade = record.prepare_refresh(&mut known_state, objects);
         }
-        let obeyed_settings = TableSettings { drops_missing_files: base.drops_missing_files(name), ..settings.clone() };
+        let drops_missing_files = choices.missing_files.is_none() && catalog.drops_missing_files(base, name).await?;
+        let obeyed_settings = TableSettings { drops_missing_files, ..settings.clone() };
         let mut plan = known_state.plan_refresh(url, objects, choices, &obeyed_settings, files.is_some())?;
         let (new_files, skipped_keys) = describe_objects(url, &plan.new_objects, &mut self.footers, run_graph).await?;
         let mut next = plan.add_files(new_files);

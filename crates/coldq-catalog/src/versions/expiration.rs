@@ -16,6 +16,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::tables::table_builder::CONCURRENT_MANIFEST_COUNT;
+use crate::versions::markers::LEASE_DURATION;
 use crate::versions::named_files::MissingManifests;
 use crate::versions::version::CONCURRENT_VERSION_COUNT;
 use crate::versions::version_keys::parse_version_number;
@@ -63,6 +64,13 @@ impl Catalog {
             }
         }
         Ok(0)
+    }
+
+    /// Returns the first version whose files a backup may need, if its lease has not ended but cannot be listed. The
+    /// earlier ones had expired before any such lease was stored.
+    pub async fn find_first_leased_number(&self, clock: &StoreClock) -> Result<u64> {
+        let location = self.locate_version(self.find_number_by_age(LEASE_DURATION, clock).await?);
+        Ok(self.read_intact_record(location).await?.map_or(0, |version| version.first_retained_number))
     }
 
     /// Commits the expiry of the versions that were superseded more than `retention` ago, if there are any. Returns

@@ -24,7 +24,7 @@ const PLAIN_PREFIX: &str = "";
 const BARRIER_PREFIX: &str = "files-";
 const LEASE_PREFIX: &str = "backup-";
 /// An older lease is that of a backup that was killed.
-const LEASE_DURATION: Duration = Duration::from_hours(7 * 24);
+pub(super) const LEASE_DURATION: Duration = Duration::from_hours(7 * 24);
 
 /// The numbers of each form of marker, ascending.
 struct Markers {

@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod commit;
+mod copy_detection;
 pub(crate) mod expiration;
 pub(crate) mod garbage;
 mod latest_version;

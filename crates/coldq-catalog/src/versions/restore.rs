@@ -112,7 +112,7 @@ impl Catalog {
             self.load_version(Some(number)).await?;
         }
         let (mut table, restoration) = table?;
-        if base.find_table(name).is_some() && !base.drops_missing_files(name) {
+        if base.find_table(name).is_some() && !self.drops_missing_files(&base, name).await? {
             // A choice that was withdrawn or is suspended must not let a later refresh remove rows.
             Arc::make_mut(&mut table).settings.drops_missing_files = false;
         }

@@ -76,13 +76,6 @@ impl DatasetVersion {
         self.listing_numbers.get(&name.to_ascii_lowercase()).copied().unwrap_or(0)
     }
 
-    /// Returns true if a refresh obeys a stored `--missing-files drop` of table `name`. The first one in a copy of the
-    /// catalog does not: the original may have promoted the missing files since.
-    pub(crate) fn drops_missing_files(&self, name: &str) -> bool {
-        self.find_table(name).is_some_and(|table| table.settings.drops_missing_files)
-            && (self.last_copied_number == 0 || self.get_listing_number(name) > self.last_copied_number)
-    }
-
     /// Call it in the edit of [`Catalog::update_version`].
     pub(crate) fn record_listing(&mut self, name: &str) {
         self.listing_numbers.insert(name.to_ascii_lowercase(), self.number + 1);

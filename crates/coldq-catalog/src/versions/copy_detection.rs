@@ -1,0 +1,30 @@
+//! Decides whether a table's stored `--missing-files drop` applies.
+//!
+//! That choice says that a missing source was withdrawn, which holds only while the catalog knows every promotion. A
+//! backup does not. So the choice is suspended from a copy of the catalog until the table's next listing.
+
+use crate::{Catalog, DatasetVersion, Result};
+
+/// The first version that can have a part. Unlike version 1, it was created after the record of version 1 was stored.
+const FIRST_COMPARED_NUMBER: u64 = 2;
+
+impl Catalog {
+    /// Returns true if a refresh of table `name` in `version` obeys a stored `--missing-files drop`.
+    pub(crate) async fn drops_missing_files(&self, version: &DatasetVersion, name: &str) -> Result<bool> {
+        let listing_number = version.get_listing_number(name);
+        Ok(version.find_table(name).is_some_and(|table| table.settings.drops_missing_files)
+            && (version.last_copied_number == 0 || listing_number > version.last_copied_number)
+            && !self.is_stored_after(listing_number.max(FIRST_COMPARED_NUMBER)).await?)
+    }
+
+    /// Returns true if the catalog was stored after the commit of version `number`, as a restored backup is. Only a copy
+    /// writes the record of version 1 again, and `gc` never deletes it.
+    async fn is_stored_after(&self, number: u64) -> Result<bool> {
+        let first_location = self.locate_version(1);
+        let list_first_record = async { Ok(self.store.list_page(&first_location, None, 1).await?) };
+        let (page, version) =
+            futures::try_join!(list_first_record, self.read_intact_record(self.locate_version(number)))?;
+        let records = page.objects.first().zip(version);
+        Ok(records.is_some_and(|(object, version)| object.modified_unix_ms as i64 > version.created_unix_ms))
+    }
+}
