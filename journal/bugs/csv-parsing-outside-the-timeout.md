@@ -5,6 +5,6 @@
 - Cause: the files were read with blocking calls before the deadline started. A table was encoded without an await point. The Parquet writer allocates 74 kB for each column.
 - Fix: a thread reads the files while the statement waits for it, its timeout or Ctrl-C. The reads are serialized, so that an abandoned one cannot take a part of a FIFO's text.
   The encoding yields after each 8,192 rows. A local table may have 16,384 columns.
-- Not changed: inferring 200,000 columns takes over 20 s of CPU time, so that file can time out before it is refused.
+- Inferring 200,000 columns took over 20 s of CPU time, so that file could still time out before it was refused. The columns are now counted before their types are inferred.
 - Cost: a file whose reading takes longer than the timeout now fails its statement.
 - Tests: `tests/client/test_local_table_limits.py`.

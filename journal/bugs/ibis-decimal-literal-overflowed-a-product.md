@@ -7,6 +7,7 @@
 - Rejected: the literal's own precision. With `DECIMAL(12, 12)` the product still has 18 digits, and overflows in DuckDB too.
 - Cost: such products have over 18 digits. Their speed was not measured.
 - Test: `test_decimal_literal_with_a_large_scale_widens_a_product` in `tests/client/test_ibis.py`.
-- Open: Ibis rounds to 38 significant digits while it builds the expression, so the backend cannot tell `Decimal(0.1)` from an exact literal, and `price > Decimal(0.1)` fails in a cast to `DECIMAL(38, 38)`.
-  Refusing all literals of 38 digits would refuse exact ones, and miss those that round to a trailing zero. Replacing Ibis's `normalize_decimal` would affect every backend in the process.
-  The docs now state the rounding, and `tests/known_issues/test_ibis_issues.py` expects the refusal.
+- Ibis rounds to 38 significant digits while it builds the expression, so the backend could not tell `Decimal(0.1)` from an exact literal. Refusing all literals of 38 digits would refuse exact ones, and miss those that round to a trailing zero.
+  The backend now wraps Ibis's `normalize_decimal`, and returns a rounded value as a subclass of `Decimal`, which only its own compiler refuses. The test is `test_decimal_literal_that_no_type_holds_is_refused`.
+  The script expects a row for `price > Decimal(0.1)`, which no decimal type can compare exactly, and so still fails for that case.
+- Open: a literal that is built before the backend is loaded is rounded already, just as it [loses its nanoseconds](../exact-connectors.md). Only a hook in the start of every Python process could run earlier.

@@ -11,5 +11,7 @@
 - Cost: no request. `CREATE TEMP TABLE c AS FROM t; CREATE OR REPLACE TABLE u AS FROM c; DELETE FROM t ..` now fails beside an insertion into `t`, which it could delete without having copied it. A test expected that to succeed, and now expects the error.
 - REC1: a write took only its own catalog from the snapshot, and `COPY` none, so they mixed two versions of another catalog. So did a query with inlined definitions after evaluated ones (REC3). All now plan on the whole snapshot.
 - A wrong guess: that a committed record equals its decoded form. The log holds the decoded one, or the text's own writes look like conflicts.
-- Limit: a definition of an earlier call is not checked. It may be a backup from which the user restores the table on purpose.
+- No bug: a definition of an earlier call is not checked, so `CREATE OR REPLACE TABLE t AS FROM staged` removes rows that were inserted since `staged` was computed. Outside a transaction each statement commits by itself,
+  and this is the result of running the three in their commit order. DuckDB gives the same rows, and `test_calls_outside_a_transaction_are_serial_statements_as_in_duckdb` runs both.
+  The manual promises a conflict only for a change during the statement, its text or its transaction. A check would also refuse every restore from such a copy for the rest of the session, which 75d8752 allowed.
 - Tests: `test_write_after_a_definition_loses_no_concurrent_insertion` and those after it, in `tests/client/test_temporary_tables.py`.

@@ -3,9 +3,11 @@
 - Found by: the model that tested clients and connectors, PYC5.
 - Symptom: in a New York session, two values of one series that are 1 ns apart were stored 5 hours apart.
 - Cause: the value chose between `TIMESTAMP` and `TIMESTAMP_NS`. As in DuckDB, a cast to `TIMESTAMPTZ_NS` reads the first as UTC, and the second as local time.
-- Fix: the `unit` chooses, as it does for a frame's column, so all values of one series agree. This first made `valid_to >= ?` fail for the date 9999-12-31,
-  so a date is now compared with such a constant in microseconds where that is exact.
-- Not changed: values of different units, or a `datetime`, still get different readings, and in one list or insertion a value in nanoseconds decides for all.
-  One reading for both types would contradict DuckDB. `TIMESTAMP_NS` for every `pandas.Timestamp` would change far more programs.
-- Cost: `coalesce` or `least` of such a value and a year above 2262 is an error.
-- Tests: the two `*naive_timestamp*` tests in `tests/client/test_series_parameters.py`.
+- First fix, undone: the `unit` chose the type, and with it the zone. Equal values of different units then differed, and both `ns` readings differed from DuckDB's, which binds every `pandas.Timestamp` as a `TIMESTAMP`.
+  The model that tested it found FXL4: a `TIMESTAMP_NS` parameter made each join, `date_diff` or `coalesce` with 9999-12-31 fail.
+- Fix: `naive_timestamps.rs` binds the statement with microseconds first, and uses that plan if it is exact. Otherwise a second binding has the nanoseconds, and repeats the zone of each conversion of the first.
+  If their conversions differ, the statement is refused. Outside UTC a result column keeps the unit's type, because a variable or a table would otherwise get its later zone from the digits.
+- Rejected without a trial: a mark on the literal, which constant folding, subqueries and lists lose. Local time for all units, which contradicts DuckDB and 75d8752 for ordinary values.
+  Refusing all values with nanoseconds outside UTC, which includes nearly every time of a tick.
+- Cost: outside UTC, such a statement is bound twice. A value with nanoseconds is UTC beside a `TIMESTAMPTZ_NS`, where 75d8752 read local time. A `TIMESTAMP_NS` result still cannot hold a year above 2262.
+- Tests: those of naive timestamps in `tests/client/test_series_parameters.py`. The first fix's test expected local time; its replacement takes the expected instant from DuckDB.

@@ -335,9 +335,17 @@ def test_decimal_literal_with_a_large_scale_widens_a_product(backend, price, tex
     assert product == Context(prec=38).multiply(Decimal(price), Decimal(text))
 
 
-def test_decimal_literal_that_no_type_holds_is_refused(backend):
-    with pytest.raises(ibis.common.exceptions.IbisInputError, match="more than 38 digits"):
-        backend.execute(ibis.literal(Decimal("1E-39")))
+@pytest.mark.parametrize("value", [Decimal("1E-39"), Decimal.from_float(0.1), Decimal(f"2.{'0' * 40}1")])
+def test_decimal_literal_that_no_type_holds_is_refused(backend, value):
+    price = backend.sql("SELECT 2.00::DECIMAL(18, 2) AS price").price
+    for expression in [ibis.literal(value), price < value, price.isin([value])]:
+        with pytest.raises(ibis.common.exceptions.IbisInputError, match="more than 38 digits"):
+            backend.execute(expression)
+
+
+def test_decimal_literal_with_38_digits_is_exact(backend):
+    value = Decimal("0." + "123456789" * 4 + "12")
+    assert backend.execute(ibis.literal(value)) == value
 
 
 @pytest.mark.parametrize("value", ["'10:00:00.000000001'::TIME_NS", "TIME '24:00'"])

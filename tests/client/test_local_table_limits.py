@@ -59,3 +59,12 @@ def test_local_csv_file_with_too_many_columns_is_refused(cloud, tmp_path):
     path.write_text(",".join(f"c{index}" for index in range(column_count)) + "\n" + ",".join(["7"] * column_count))
     process = run_limited_query(cloud, "SELECT count(*) FROM t", "--table", f"t={path}", "--timeout=10m")
     assert "it has 100000 columns, and the limit is 16384" in process.stderr
+
+
+def test_local_file_with_too_many_columns_is_refused_before_inference(cloud, tmp_path):
+    """Inferring 200,000 columns can outlast the timeout. An ambiguous last column shows that order without a timer."""
+    path, column_count = tmp_path / "wide.csv", 16_385
+    header = ",".join(f"c{index}" for index in range(column_count))
+    path.write_text("\n".join([header, *("7," * (column_count - 1) + value for value in ["101.250", '"101,5"'])]))
+    process = cloud.run_command("query", "FROM t", "--table", f"t={path}", "--timeout=10m", check=False)
+    assert "the limit is 16384" in process.stderr

@@ -2,6 +2,7 @@
 
 from decimal import Decimal
 
+import duckdb
 import pandas
 import polars as pl
 import pyarrow as pa
@@ -35,13 +36,57 @@ def test_pandas_series_of_maps_is_a_list_of_maps(connection):
     assert connection.sql("SELECT $1[1]['k'].b, $1[2] IS NULL", [maps]).to_rows() == [(2, True)]
 
 
-def test_zone_of_a_naive_timestamp_does_not_depend_on_its_last_digits(connection):
-    times = pandas.to_datetime(["2026-01-05 10:00:00.123456000", "2026-01-05 10:00:00.123456001"])
-    for time in times:
-        result = connection.sql("SELECT epoch_ns(?::TIMESTAMPTZ_NS)", [time], time_zone="America/New_York")
-        assert result.to_rows() == [(time.tz_localize("America/New_York").value,)]
-
-
 def test_naive_timestamp_in_nanoseconds_is_compared_with_a_distant_date(connection):
     sql = "SELECT count(*) FROM (VALUES (DATE '9999-12-31'), (DATE '2026-01-05')) t(valid_to) WHERE valid_to >= ?"
     assert connection.sql(sql, [pandas.Timestamp("2026-01-05 10:00").as_unit("ns")]).to_rows() == [(1,)]
+
+
+NAIVE_TIME = pandas.Timestamp("2026-01-05 10:00:00.123456")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "$1::TIMESTAMPTZ_NS",
+        "$1::TIMESTAMPTZ",
+        "$1::TIMESTAMP_NS::TIMESTAMPTZ_NS",
+        "(SELECT ts::TIMESTAMPTZ_NS FROM (VALUES ($1)) v(ts))",
+        "least($1::TIMESTAMPTZ_NS, TIMESTAMP_NS '2030-01-01'::TIMESTAMPTZ_NS)",
+        "([$1]::TIMESTAMPTZ_NS[])[1]",
+    ],
+)
+def test_zone_of_a_naive_timestamp_depends_on_neither_its_unit_nor_its_last_digits(connection, source):
+    sql, reference = f"SELECT epoch_ns({source})", duckdb.connect()
+    reference.execute("SET TimeZone = 'America/New_York'")
+    [(expected,)] = reference.execute(sql, [NAIVE_TIME.as_unit("ns")]).fetchall()
+    for time in [NAIVE_TIME.as_unit("us"), NAIVE_TIME.as_unit("ns"), NAIVE_TIME + pandas.Timedelta(1)]:
+        nanoseconds = 0 if source == "$1::TIMESTAMPTZ" else time.nanosecond
+        assert connection.sql(sql, [time], time_zone="America/New_York").to_rows() == [(expected + nanoseconds,)]
+
+
+def test_naive_timestamps_in_a_series_have_the_zone_of_single_ones(connection):
+    times = pandas.Series([NAIVE_TIME, NAIVE_TIME + pandas.Timedelta(1)])
+    sql = "SELECT epoch_ns(unnest($times)::TIMESTAMPTZ_NS) ORDER BY 1"
+    rows = connection.sql(sql, {"times": times}, time_zone="America/New_York").to_rows()
+    assert rows == [(time.value,) for time in times]
+
+
+def test_arrow_timestamp_in_nanoseconds_is_local_time(connection):
+    value = pa.scalar(NAIVE_TIME, pa.timestamp("ns"))
+    result = connection.sql("SELECT epoch_ns(?::TIMESTAMPTZ_NS)", [value], time_zone="America/New_York")
+    assert result.to_rows() == [(NAIVE_TIME.tz_localize("America/New_York").value,)]
+
+
+@pytest.mark.parametrize("time_zone", ["UTC", "America/New_York"])
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "JOIN (SELECT $1 AS as_of) ON valid_to >= as_of",
+        "WHERE valid_to NOT IN (SELECT $1)",
+        "WHERE date_diff('day', $1, valid_to) > 0",
+        "WHERE coalesce(valid_to, $1) > $1",
+    ],
+)
+def test_nanosecond_parameter_is_combined_with_the_year_9999(connection, clause, time_zone):
+    sql = f"SELECT count(*) FROM (VALUES (TIMESTAMP '2026-02-01'), (TIMESTAMP '9999-12-31')) t(valid_to) {clause}"
+    assert connection.sql(sql, [NAIVE_TIME.as_unit("ns")], time_zone=time_zone).to_rows() == [(2,)]

@@ -34,12 +34,18 @@ class BaseEngineSpec:
 @pytest.fixture
 def engine_spec(coldq, monkeypatch):
     dialects = {}
+    parse = SimpleNamespace(
+        SQLGLOT_DIALECTS=dialects,
+        LimitMethod=SimpleNamespace(WRAP_SQL="wrap"),
+        _normalized_generator=lambda name, **options: sqlglot.Dialect.get_or_raise(name).generator(**options),
+    )
     modules = {
         "superset.db_engine_specs.base": SimpleNamespace(BaseEngineSpec=BaseEngineSpec),
         "superset.db_engine_specs.duckdb": SimpleNamespace(
             DuckDBEngineSpec=SimpleNamespace(_time_grain_expressions={})
         ),
-        "superset.sql.parse": SimpleNamespace(SQLGLOT_DIALECTS=dialects, LimitMethod=SimpleNamespace(WRAP_SQL="wrap")),
+        "superset.sql.parse": parse,
+        "superset.sql": SimpleNamespace(parse=parse),
     }
     for name, module in modules.items():
         monkeypatch.setitem(sys.modules, name, module)
@@ -65,6 +71,22 @@ def test_added_row_filter_applies_and_changes_no_expression(connection, engine_s
     tree.args["with_"].find(expressions.Select).where("i < 3", dialect=engine_spec.dialect, copy=False)
     actual_rows = connection.sql(tree.sql(engine_spec.dialect, pretty=True)).to_rows()
     assert actual_rows == connection.sql(sql.replace("{}", "WHERE i < 3")).to_rows()
+
+
+def sanitize_clause(clause, dialect):
+    generator = sys.modules["superset.sql.parse"]._normalized_generator(None, pretty=False, comments=True)
+    return generator.generate(sqlglot.parse_one(clause, dialect=dialect), copy=True)
+
+
+@pytest.mark.parametrize("expression", EXPRESSIONS)
+def test_custom_sql_with_a_comment_keeps_its_value(connection, engine_spec, expression):
+    clause = sanitize_clause(f"/* first */ {expression} -- last", engine_spec.dialect)
+    actual, expected = (f"SELECT ({text})::VARCHAR AS x FROM {ROWS} ORDER BY i" for text in [clause, expression])
+    assert connection.sql(actual).to_rows() == connection.sql(expected).to_rows()
+
+
+def test_custom_sql_of_another_engine_is_generated_as_before(engine_spec):
+    assert sanitize_clause("a+1 -- note", "postgres") == "a + 1 /* note */"
 
 
 def test_statements_keep_their_texts(engine_spec):

@@ -308,3 +308,15 @@ def test_definitions_that_are_planned_with_their_query_read_the_version_of_earli
     text = "CREATE TEMP TABLE a AS FROM t; SET VARIABLE v = 1; CREATE TEMP TABLE b AS FROM t; FROM b EXCEPT FROM a"
     process = run_proxied_command(table.cloud, commit_insertion, "query", text)
     assert (process.stdout, pending_writes) == ("x\n", [])
+
+
+def test_calls_outside_a_transaction_are_serial_statements_as_in_duckdb(coldq, cloud):
+    """The replacement starts after the insertion is committed, and restores the rows of `staged`."""
+    url, reference = f"s3://{cloud.bucket}/catalog-{uuid4().hex}", duckdb.connect()
+    connections = [coldq.connect(url, env_file=cloud.directory / "env") for _ in range(2)]
+    for own, other in [connections, (reference, reference.cursor())]:
+        own.sql("CREATE TABLE t AS SELECT 1 AS n")
+        own.sql("CREATE TEMP TABLE staged AS FROM t")
+        other.sql("INSERT INTO t VALUES (2)")
+        own.sql("CREATE OR REPLACE TABLE t AS FROM staged")
+        assert other.sql("FROM t").fetchall() == [(1,)]

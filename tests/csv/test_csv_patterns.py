@@ -99,3 +99,16 @@ def test_archived_file_is_refused_before_workers_start_unless_it_is_excluded(tmp
         sql = "SELECT sum(size) AS total FROM '@/*/*.csv'"
         assert "archived files cannot be read: file_count=1," in files.get_error(sql)
         assert files.run_statement(f"{sql} WHERE day >= 12") == "total\n2800\n"
+
+
+@pytest.mark.parametrize("malformed_day", [1, 3])
+@pytest.mark.parametrize(("name", "body"), [("t.csv", f"{HEADER}{ROW}IBM,100,7\n"), ("t.csv.gz", "not gzip")])
+def test_malformed_file_fails_only_the_queries_that_read_it(files, malformed_day, name, body):
+    bucket, prefix = files.url.removeprefix("s3://").split("/", 1)
+    files.cloud.create_client().put_object(Bucket=bucket, Key=f"{prefix}day={malformed_day}/{name}", Body=body.encode())
+    files.put_text("day=2/t.csv", HEADER + ROW)
+    sql = f"SELECT size FROM read_csv('{files.url}*/t.csv*')"
+    assert files.cloud.run_query(f"{sql} WHERE day = 2").table.to_pylist() == [{"size": 100}]
+    for clause in ["", "LIMIT 1", f"WHERE day = {malformed_day}", "WHERE day = 2 OR size = 1"]:
+        process = files.cloud.run_command("query", f"{sql} {clause}", check=False)
+        assert process.returncode == 1 and f"day={malformed_day}/{name}" in process.stderr

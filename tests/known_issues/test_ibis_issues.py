@@ -20,17 +20,3 @@ def test_literal_that_is_built_before_connecting_keeps_its_nanoseconds(cloud, pa
         [sys.executable, "-c", SCRIPT], env=environment, capture_output=True, text=True, check=True
     )
     assert process.stdout == "500\n"
-
-
-LONG_DECIMAL_SCRIPT = """import decimal, ibis
-try:
-    print(ibis.connect("coldq://").execute(ibis.literal(decimal.Decimal(0.1))))
-except ibis.common.exceptions.IbisInputError as error:
-    print(error)"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Ibis rounds the literal to 38 significant digits")
-def test_decimal_literal_with_55_significant_digits_is_refused(cloud, package_path):  # noqa: F811
-    environment = build_environment({**cloud.variables, "PYTHONPATH": str(package_path)})
-    output = subprocess.check_output([sys.executable, "-c", LONG_DECIMAL_SCRIPT], env=environment, text=True)
-    assert "more than 38 digits" in output

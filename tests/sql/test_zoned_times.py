@@ -204,3 +204,8 @@ def test_a_date_and_a_zoned_time_add_up_to_an_instant(clocks, setting, query):
     sql = f"{setting} SELECT COLUMNS(*)::VARCHAR FROM ({query})"
     expected = duckdb.connect().execute(f"CREATE TABLE t AS {ROW}; {sql}").fetchall()
     assert [tuple(column[0].as_py() for column in clocks.run_query(sql).table.columns)] == expected
+
+
+def test_type_name_of_a_date_plus_a_zoned_time_has_the_zone(clocks):
+    sql = "SELECT typeof(DATE '2026-01-05' + clock) AS zoned, typeof(DATE '2026-01-05' + clock::TIME) AS plain FROM t"
+    assert clocks.run_query(sql).table.to_pylist() == [{"zoned": "TIMESTAMP WITH TIME ZONE", "plain": "TIMESTAMP"}]

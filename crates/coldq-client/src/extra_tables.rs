@@ -33,7 +33,7 @@ pub(crate) const RESULT_TABLE_PREFIX: &str = "result_";
 /// Larger data belongs in the catalog. At the client's link speed this is a few seconds of compressed rows.
 pub const MAX_LOCAL_TABLE_BYTES: usize = 2 << 30;
 /// The Parquet writer allocates 74 kB for each column, or for each leaf of a nested one.
-const MAX_LOCAL_COLUMN_COUNT: usize = 16_384;
+pub const MAX_LOCAL_COLUMN_COUNT: usize = 16_384;
 /// A timeout or an interruption takes effect between two slices of a local table.
 const ENCODED_SLICE_ROW_COUNT: usize = 8192;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);

@@ -32,7 +32,7 @@ pub use coldq_sql::{format_materialized_view, is_complete_sql, quote_name, split
 pub use connection::Connection;
 pub use error::{ClientError, Result};
 pub use explain::describe_progress;
-pub use extra_tables::{LocalTable, MAX_LOCAL_TABLE_BYTES};
+pub use extra_tables::{LocalTable, MAX_LOCAL_COLUMN_COUNT, MAX_LOCAL_TABLE_BYTES};
 pub use query::{QueryResult, QueryWatcher, RunningQuery};
 pub use report::{QueryCost, QueryReport};
 pub use session::Session;

@@ -34,11 +34,11 @@ fn read_text(path: &Path) -> Result<TextReader> {
 }
 
 /// Infers the types from all rows.
-pub fn read_local_csv(path: &Path) -> Result<RecordBatch> {
+pub fn read_local_csv(path: &Path, max_column_count: usize) -> Result<RecordBatch> {
     let file_name = path.to_string_lossy();
     let reader = read_text(path).with_context(|| format!("cannot read `{file_name}`"))?;
     let sample = Sample::new(&file_name, &reader);
-    let options = CsvOptions { drops_padding: true, ..CsvOptions::default() };
+    let options = CsvOptions { drops_padding: true, max_column_count: Some(max_column_count), ..CsvOptions::default() };
     let Format { layout, columns } = infer_format(&options, &[sample])?;
     let (rows, zone) = (sample.split_rows(&layout)?, Zone::parse(UTC)?);
     let convert_column = |column: &Column| -> Result<_> {

@@ -35,4 +35,6 @@ pub struct CsvOptions {
     pub has_plain_files: bool,
     /// Trims text without quotes, and skips records of only delimiters. `--table` does so; DuckDB's `read_csv` does not.
     pub drops_padding: bool,
+    /// More columns are refused before their types are inferred.
+    pub max_column_count: Option<usize>,
 }

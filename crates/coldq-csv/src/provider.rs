@@ -4,19 +4,19 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectStore, StorageClass};
-use coldq_catalog::CatalogError;
+use coldq_catalog::{CatalogError, infer_partitions};
 use coldq_fragment::{Operator, Plan};
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::Statistics;
 use datafusion::common::stats::Precision;
+use datafusion::common::{Statistics, plan_err};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 
@@ -40,6 +40,8 @@ const SLICE_BYTES: usize = 4 << 10;
 pub struct CsvTable {
     /// Of all columns.
     scan: CsvScan,
+    /// The sampled files that inference has left out, each with the error of a scan that reads it.
+    malformed_files: Vec<(Arc<CsvFile>, String)>,
 }
 
 /// Also returns the number of stored bytes that were decoded.
@@ -68,9 +70,36 @@ async fn read_sample(
     Ok((reader, decoded_bytes.load(Ordering::Relaxed)))
 }
 
-fn compute_statistics(files: &[&Arc<CsvFile>], samples: &[(TextReader, u64)]) -> TextStatistics {
+struct FileSample {
+    file: Arc<CsvFile>,
+    reader: TextReader,
+    /// The number of stored bytes that were decoded.
+    stored_bytes: u64,
+}
+
+fn is_store_error(error: &anyhow::Error) -> bool {
+    let is_store_cause = |cause: &(dyn std::error::Error + 'static)| {
+        cause.is::<CatalogError>()
+            || cause
+                .downcast_ref::<std::io::Error>()
+                .and_then(|error| error.get_ref())
+                .is_some_and(|source| source.is::<CatalogError>())
+    };
+    error.chain().any(is_store_cause)
+}
+
+fn infer_sampled_format(options: &CsvOptions, samples: &[FileSample]) -> Result<Format> {
+    ensure!(!samples.is_empty(), "no file could be sampled");
+    let names = samples.iter().map(|sample| sample.file.location.to_string()).collect_vec();
+    infer_format(
+        options,
+        &names.iter().zip(samples).map(|(name, sample)| Sample::new(name, &sample.reader)).collect_vec(),
+    )
+}
+
+fn compute_statistics(samples: &[FileSample]) -> TextStatistics {
     let (mut text_bytes, mut line_count, mut compressed_bytes, mut decompressed_bytes) = (1, 1, 1, 1);
-    for (file, (reader, stored_bytes)) in files.iter().zip(samples) {
+    for FileSample { file, reader, stored_bytes } in samples {
         let text = reader.get_lines().as_bytes();
         (text_bytes, line_count) = (text_bytes + text.len(), line_count + count_line_ends(text));
         if file.compression != Compression::None {
@@ -110,15 +139,38 @@ impl CsvTable {
             .collect_vec();
         let reads = (sampled_files.iter())
             .map(|file| read_sample(store, file, options.skipped_line_count, SAMPLE_BYTES / sample_count));
-        let readers = try_join_all(reads.collect_vec()).await?;
-        let names = sampled_files.iter().map(|file| file.location.to_string()).collect_vec();
-        let samples = names.iter().zip(&readers).map(|(name, (reader, _))| Sample::new(name, reader)).collect_vec();
-        let mut format = infer_format(options, &samples)?;
+        let results = join_all(reads.collect_vec()).await;
+        // Only a filter on directories can exclude a file.
+        let may_exclude_files = !options.ignores_partitions
+            && !infer_partitions(files.iter().map(|file| file.location.key.as_str())).is_empty();
+        let (mut samples, mut malformed_files) = (Vec::new(), Vec::new());
+        for (file, result) in std::iter::zip(sampled_files, results) {
+            match result {
+                Ok((reader, stored_bytes)) => samples.push(FileSample { file: Arc::clone(file), reader, stored_bytes }),
+                Err(error) if may_exclude_files && !is_store_error(&error) => {
+                    malformed_files.push((Arc::clone(file), format!("{error:#}")));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let mut result = infer_sampled_format(options, &samples);
+        if may_exclude_files && result.is_err() && !samples.is_empty() {
+            samples.retain(|sample| {
+                let error = infer_sampled_format(options, std::slice::from_ref(sample)).err();
+                error.map(|error| malformed_files.push((Arc::clone(&sample.file), format!("{error:#}")))).is_none()
+            });
+            if !samples.is_empty() {
+                result = infer_sampled_format(options, &samples).or(result);
+            }
+        } else if samples.is_empty() {
+            bail!("{}", malformed_files[0].1);
+        }
+        let mut format = result?;
         rename_repeated_columns(&mut format);
         if !options.ignores_partitions {
             add_partition_columns(&mut format.columns, &files)?;
         }
-        let statistics = compute_statistics(&sampled_files, &readers);
+        let statistics = compute_statistics(&samples);
         let fields = format.columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
         let virtual_fields = [VirtualColumn::Position, VirtualColumn::FileName]
             .map(|column| Field::new(column.get_field_name(), column.get_data_type(), false));
@@ -135,6 +187,7 @@ impl CsvTable {
                 store,
                 counters: Arc::default(),
             },
+            malformed_files,
         })
     }
 }
@@ -196,6 +249,10 @@ impl TableProvider for CsvTable {
             if let Ok(selected_ranges) = select_ranges(session, &ranges, &self.scan.format.columns, filter) {
                 ranges = selected_ranges.into();
             }
+        }
+        let is_scanned = |file: &CsvFile| ranges.iter().any(|range| range.file.location == file.location);
+        if let Some((_, message)) = self.malformed_files.iter().find(|(file, _)| is_scanned(file)) {
+            return plan_err!("{message}");
         }
         let limit = limit.filter(|_| filters.is_empty());
         CsvScan { schema, format: Arc::new(format), ranges, limit, ..self.scan.clone() }.into_plan(Vec::new())

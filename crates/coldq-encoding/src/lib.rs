@@ -29,5 +29,6 @@ pub use result_types::{convert_array, convert_batch, get_portable_schema, get_st
 pub use slice_buffer::{EncodedSlice, SliceBuffer};
 pub use substituted_types::{
     SubstitutedType, SubstitutedTypes, UUID_TEXT_FIELD_ID, attach_substituted_types, encode_parameter, format_uuid,
-    format_uuids, get_substituted_types, is_substitute, list_leaf_substitutions, parse_uuid,
+    format_uuids, get_substituted_types, has_unchecked_uuids, is_substitute, list_leaf_substitutions,
+    mark_unchecked_uuids, parse_uuid,
 };

@@ -23,7 +23,7 @@ use parquet::schema::types::{ColumnPath, SchemaDescriptor};
 
 use crate::error::{ExchangeError, Result};
 use crate::leaves::find_plain_layout;
-use crate::{FileSchema, convert_batch, finish_parquet_file, get_storage_schema, list_leaf_types};
+use crate::{FileSchema, convert_batch, finish_parquet_file, get_storage_schema, has_unchecked_uuids, list_leaf_types};
 
 const FORMAT_VERSION: u8 = 1;
 const VERSION_KEY: &str = "coldq.result_version";
@@ -119,7 +119,8 @@ pub struct ResultFile {
 /// Cuts a stream of batches into files of bounded size.
 pub struct ResultFileWriter {
     schema: SchemaRef,
-    /// True once a UUID column has had other text, as `coalesce(id, note)` can, or if it may be in a list of a rare layout.
+    /// True if a UUID column may have other text, as `coalesce(id, note)` can, or has had some, or may be in a list of a
+    /// rare layout.
     stores_uuids_as_text: bool,
     open_file: Option<ResultParquetWriter<Vec<u8>>>,
     open_row_count: u64,
@@ -128,7 +129,8 @@ pub struct ResultFileWriter {
 impl ResultFileWriter {
     pub fn new(schema: SchemaRef) -> Self {
         let stores_uuids_as_text = (get_storage_schema(&schema).flattened_fields().iter())
-            .any(|field| find_plain_layout(field.data_type()).is_some());
+            .any(|field| find_plain_layout(field.data_type()).is_some())
+            || schema.fields().iter().any(|field| has_unchecked_uuids(field));
         Self { schema, stores_uuids_as_text, open_file: None, open_row_count: 0 }
     }
 

@@ -14,6 +14,9 @@ use crate::{list_leaf_types, replace_leaf_arrays};
 /// In the metadata of a top-level field. It has one character for each entry of [`SubstitutedTypes`].
 const METADATA_KEY: &str = "coldq.substituted_types";
 
+/// In the metadata of a result's field whose UUIDs may have been merged with other text.
+const UNCHECKED_KEY: &str = "coldq.has_unchecked_uuids";
+
 /// The Parquet field ID of a text leaf in which a copy stores a UUID column that may also have other text.
 pub const UUID_TEXT_FIELD_ID: i32 = i32::MIN + 1;
 
@@ -69,6 +72,19 @@ pub fn attach_substituted_types(field: Field, types: &[Option<SubstitutedType>])
     let entry = (METADATA_KEY.to_owned(), types.iter().map(encode_type).collect::<String>());
     let entry = types.iter().any(Option::is_some).then_some(entry);
     field.with_metadata(entry.into_iter().collect::<HashMap<_, _>>())
+}
+
+/// Returns true if a [`SubstitutedType::Uuid`] of `field` may have other text, so that result files must store text.
+pub fn has_unchecked_uuids(field: &Field) -> bool {
+    field.metadata().contains_key(UNCHECKED_KEY)
+}
+
+/// Changes only a field that has a [`SubstitutedType::Uuid`]. See [`has_unchecked_uuids`].
+pub fn mark_unchecked_uuids(field: Field) -> Field {
+    let has_uuid = get_substituted_types(&field).contains(&Some(SubstitutedType::Uuid));
+    let entries = field.metadata().iter().map(|(key, value)| (key.clone(), value.clone()));
+    let metadata: HashMap<_, _> = entries.chain(has_uuid.then(|| (UNCHECKED_KEY.into(), "true".into()))).collect();
+    field.with_metadata(metadata)
 }
 
 /// Returns the lowercase, hyphenated form of 16 bytes.

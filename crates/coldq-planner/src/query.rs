@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_encoding::{SubstitutedTypes, attach_substituted_types};
+use coldq_encoding::{attach_substituted_types, mark_unchecked_uuids};
 use coldq_fragment::{Operator, Plan, Routing};
 use coldq_protocol::StageGraph;
 use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
@@ -72,12 +72,18 @@ pub async fn plan_single_partition(query: &PlannedQuery) -> Result<Plan> {
     Ok(plan_operators(query, None).await?.0)
 }
 
-/// Also returns the substituted types of each result column.
-async fn plan_operators(query: &PlannedQuery, sink: Option<&FileSink>) -> Result<(Plan, Vec<SubstitutedTypes>)> {
+/// Also returns the result's schema, with its substituted types.
+async fn plan_operators(query: &PlannedQuery, sink: Option<&FileSink>) -> Result<(Plan, Schema)> {
     let session = create_session_state(&query.time_zone);
     let table_types = sink.and_then(|sink| sink.substituted_types.as_deref());
-    let (plan, substituted_types) = apply_substituted_types(query, table_types)?;
-    Ok((create_physical_plan(&optimize_logical_plan(plan, &session)?, &session).await?, substituted_types))
+    let (plan, substituted_types, unchecked_flags) = apply_substituted_types(query, table_types)?;
+    let plan = create_physical_plan(&optimize_logical_plan(plan, &session)?, &session).await?;
+    let schema = plan.schema();
+    let fields = itertools::izip!(&query.column_names, schema.fields(), &substituted_types)
+        .map(|(name, field, types)| attach_substituted_types(Field::new(name, field.data_type().clone(), true), types))
+        .zip(unchecked_flags)
+        .map(|(field, is_unchecked)| if is_unchecked && sink.is_none() { mark_unchecked_uuids(field) } else { field });
+    Ok((plan, Schema::new(fields.collect::<Vec<_>>())))
 }
 
 pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<DistributedPlan> {
@@ -98,7 +104,7 @@ pub async fn plan_query_into(
             return plan_err!("the number of {name} must be between 1 and {maximum}, not {value}");
         }
     }
-    let (plan, substituted_types) = plan_operators(query, sink.as_ref()).await?;
+    let (plan, row_schema) = plan_operators(query, sink.as_ref()).await?;
     let (plan, matched_file_keys) = remove_matched_files(plan)?;
     let plan = PHYSICAL_PASSES.iter().try_fold(plan, |plan, run_pass| run_pass(plan))?;
     let scans = summarize_scans(&plan)?;
@@ -124,8 +130,8 @@ pub async fn plan_query_into(
     } else {
         distributor.merge_fragments(relation)?
     };
-    let fields = itertools::izip!(&query.column_names, schema.fields(), &substituted_types)
-        .map(|(name, field, types)| attach_substituted_types(Field::new(name, field.data_type().clone(), true), types));
+    let fields = std::iter::zip(row_schema.fields(), schema.fields())
+        .map(|(row_field, field)| Field::clone(row_field).with_data_type(field.data_type().clone()));
     let row_schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     let mut fragment = relabel_fragment(fragment, Arc::clone(&row_schema))?;
     if let Some(sink) = sink {

@@ -74,6 +74,7 @@ impl Statement {
         positional_parameters: Vec<Bound<PyAny>>,
         named_parameters: HashMap<String, Bound<PyAny>>,
         tables: HashMap<String, Bound<PyAny>>,
+        naive_timestamp_parameters: Vec<String>,
     ) -> PyResult<Self> {
         let max_cost_dollars = settings.max_cost.unwrap_or(DEFAULT_MAX_COST_DOLLARS);
         if !(0.0..f64::INFINITY).contains(&max_cost_dollars) {
@@ -93,6 +94,7 @@ impl Statement {
         options.sql.time_zone = settings.time_zone.unwrap_or(options.sql.time_zone);
         options.sql.positional_parameters =
             positional_parameters.iter().map(import_parameter).collect::<PyResult<_>>()?;
+        options.sql.naive_timestamp_parameters.extend(naive_timestamp_parameters);
         for (name, column) in named_parameters {
             options.sql.named_parameters.insert(name, import_parameter(&column)?);
         }

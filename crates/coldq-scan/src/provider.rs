@@ -9,7 +9,7 @@ use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
 use coldq_catalog::{
     CatalogError, ColumnSubstitution, DatasetVersion, SchemaOptions, TableColumn, TableRecord, index_objects,
 };
-use coldq_encoding::{get_storage_schema, get_substituted_types};
+use coldq_encoding::{get_storage_schema, get_substituted_types, has_unchecked_uuids};
 use coldq_fragment::Plan;
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::catalog::{Session, TableProvider};
@@ -97,8 +97,10 @@ impl ParquetTable {
         let objects = try_join_all(keys.iter().map(probe_object).collect_vec()).await?;
         let options = SchemaOptions::for_own_files(&get_storage_schema(schema));
         let record = index_objects(store.as_ref(), &ObjectLocation::new(bucket, ""), objects, &options).await?;
-        let substitutions = (schema.fields().iter())
-            .map(|field| ColumnSubstitution { types: get_substituted_types(field), has_text_files: false });
+        let substitutions = (schema.fields().iter()).map(|field| ColumnSubstitution {
+            types: get_substituted_types(field),
+            has_text_files: has_unchecked_uuids(field),
+        });
         Ok(Self::new(store, name, Arc::new(record)).with_substitutions(substitutions.collect()))
     }
 

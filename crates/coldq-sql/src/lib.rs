@@ -11,6 +11,7 @@ mod definitions;
 mod file_tables;
 mod file_urls;
 mod materialized_views;
+mod naive_timestamps;
 mod overloads;
 mod parser;
 mod references;

@@ -148,7 +148,8 @@ impl MaterializedView {
         // `version` may have opened the tables since `self` was selected.
         let view = Self { reads_uuids: has_uuid_table(version, &self.input_names), ..self.clone() };
         let bound = AddedTimes::bind_until_settled(|added_times| {
-            let resolver = Resolver { time_zone: "UTC", now_microseconds: None, added_times };
+            let resolver =
+                Resolver { time_zone: "UTC", now_microseconds: None, added_times, zone_choices: Default::default() };
             Binder::new(&resolver, &tables, &options, shared).bind_partitions(name, &view, None)
         })?;
         let column_types = bound.list_column_types();

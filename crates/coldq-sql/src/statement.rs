@@ -1,6 +1,7 @@
 //! Plans one SQL statement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use coldq_functions::kernels::calendar::Zone;
@@ -12,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{DescribeAlias, Statement};
 
 use crate::binder::{Binder, BoundQuery};
 use crate::definitions::Definitions;
+use crate::naive_timestamps::bind_naive_timestamps;
 use crate::overloads::Resolver;
 use crate::parser::{self, list_positional_parameters, parse_query, parse_statements};
 use crate::session::SessionDefinitions;
@@ -67,6 +69,8 @@ pub struct SqlOptions {
     pub positional_parameters: Vec<ScalarValue>,
     /// The values of `$name` parameters.
     pub named_parameters: BTreeMap<String, ScalarValue>,
+    /// The names or numbers of the parameters whose `TIMESTAMP_NS` values count as `TIMESTAMP`s with more digits.
+    pub naive_timestamp_parameters: BTreeSet<String>,
     /// The results of the queries that came as [`PlannedStatement::PivotValues`], in order.
     pub pivot_values: Vec<Vec<String>>,
     /// The value of `now()`, for a statement that is planned several times. The default is the current time.
@@ -110,6 +114,7 @@ impl Default for SqlOptions {
             time_zone: "UTC".to_owned(),
             positional_parameters: Vec::new(),
             named_parameters: BTreeMap::new(),
+            naive_timestamp_parameters: BTreeSet::new(),
             pivot_values: Vec::new(),
             now_microseconds: None,
             original_schemas: BTreeMap::new(),
@@ -177,10 +182,16 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
         }
         other => (other, None),
     };
-    let BoundQuery { plan, column_names, is_for_pivot_values } = AddedTimes::bind_until_settled(|added_times| {
-        let resolver = Resolver { time_zone, now_microseconds: Some(now_microseconds), added_times };
-        bind_statement(&statement, Binder::new(&resolver, tables, options, &definitions))
-    })?;
+    let BoundQuery { plan, column_names, is_for_pivot_values } =
+        bind_naive_timestamps(options, time_zone, |options, zone_choices| {
+            AddedTimes::bind_until_settled(|added_times| {
+                zone_choices.clear_choices();
+                let zone_choices = Rc::clone(zone_choices);
+                let resolver =
+                    Resolver { time_zone, now_microseconds: Some(now_microseconds), added_times, zone_choices };
+                bind_statement(&statement, Binder::new(&resolver, tables, options, &definitions))
+            })
+        })?;
     let query = PlannedQuery { plan, column_names, time_zone: time_zone.to_owned() };
     Ok(match explain_analyze {
         Some(is_analyze) => PlannedStatement::Explain { query, is_analyze },

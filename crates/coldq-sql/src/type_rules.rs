@@ -1,4 +1,5 @@
-//! What the binder asks the planner about UUIDs and zoned times, which it sees only as text and `TIME`.
+//! What the binder asks the planner about UUIDs and zoned times, which it sees only as text and `TIME`, and
+//! about untyped columns.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -6,6 +7,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
 use coldq_functions::types::TIME;
+use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -34,6 +36,8 @@ pub struct TypeRules {
     pub resolve_types: fn(LogicalPlan, &str) -> Result<ResolvedPlan>,
     /// Returns the IDs of the calls of `mark_added_time` whose time is zoned.
     pub list_zoned_operands: fn(LogicalPlan) -> BTreeSet<u64>,
+    /// Returns true if the named column of a table is scanned as an `INTEGER`, but has only Parquet's null type.
+    pub is_untyped_column: fn(&dyn TableProvider, &str) -> bool,
 }
 
 impl Default for TypeRules {
@@ -41,6 +45,7 @@ impl Default for TypeRules {
         Self {
             resolve_types: |plan, _| Ok((plan.clone(), vec![LeafMasks::default(); plan.schema().fields().len()])),
             list_zoned_operands: |_| BTreeSet::new(),
+            is_untyped_column: |_, _| false,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use coldq_client::{LocalTable, MAX_LOCAL_TABLE_BYTES};
+use coldq_client::{LocalTable, MAX_LOCAL_COLUMN_COUNT, MAX_LOCAL_TABLE_BYTES};
 use coldq_csv::{Compression, has_csv_extension, read_local_csv};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
@@ -16,7 +16,7 @@ pub fn read_local_table(name: &str, path: &Path) -> Result<LocalTable> {
         || has_csv_extension(&file_name)
         || Compression::from_file_name(&file_name).0 != Compression::None
     {
-        let batch = read_local_csv(path)?;
+        let batch = read_local_csv(path, MAX_LOCAL_COLUMN_COUNT)?;
         return Ok(LocalTable::from_batches(name.to_owned(), batch.schema(), vec![batch]));
     }
     let read_file = || {

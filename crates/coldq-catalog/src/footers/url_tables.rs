@@ -76,7 +76,7 @@ pub async fn index_urls(
     if !is_logged {
         builder.add_time_offsets(get_local_offset);
     }
-    builder.build_record(store.as_ref()).await
+    builder.build_record(store.as_ref()).await?.detect_untyped_columns()
 }
 
 /// Returns the result of `describe_footer` for each Parquet file that `urls`, which is not empty, name now.

@@ -38,7 +38,8 @@ impl ViewContext {
     pub(super) fn hash_definitions(&self) -> u128 {
         let hash_interpretation = |table: &Arc<TableRecord>| {
             let columns = Vec::from_iter(table.columns.iter().map(remove_hint));
-            let substitutions = format!("{:?}", table.list_substitutions());
+            let mut substitutions = format!("{:?}", table.list_substitutions());
+            substitutions.extend(table.settings.untyped_columns.iter().map(|name| format!("{name:?}")));
             hash_value(&(columns, substitutions, table.snapshot.map(|snapshot| snapshot.schema_hash), &table.upgrade))
         };
         hash_value(&(READER_REVISION, &self.definitions, Vec::from_iter(self.tables.iter().map(hash_interpretation))))

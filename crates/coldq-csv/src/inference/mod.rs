@@ -181,6 +181,10 @@ fn infer_columns(options: &CsvOptions, mut layout: Layout, samples: &[Sample<'_>
     {
         layout.unnamed_field_indices.push(0);
     }
+    let column_count = layout.field_count - layout.unnamed_field_indices.len();
+    if let Some(limit) = options.max_column_count.filter(|&limit| column_count > limit) {
+        return Err(samples[0].locate_error(anyhow!("it has {column_count} columns, and the limit is {limit}")));
+    }
     let number_format = NumberFormat::new(&all_texts, layout.delimiter.into());
     let infer_column = |field_index: usize| -> Result<(Column, ArrayRef)> {
         let (name, texts) = (&names[field_index], &all_texts[field_index]);

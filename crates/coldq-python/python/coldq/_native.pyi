@@ -36,6 +36,7 @@ class Statement:
         positional_parameters: list[object],
         named_parameters: dict[str, object],
         tables: dict[str, object],
+        naive_timestamp_parameters: list[str],
     ) -> Statement: ...
 
 @final

@@ -20,7 +20,7 @@ from coldq.call_stack import iterate_pandas_stack_frames
 from coldq.conversion import convert_to_unix_ms
 from coldq.cursor import Cursor
 from coldq.errors import InterfaceError, ProgrammingError
-from coldq.inputs import convert_parameter, convert_table, copy_table, is_instance, unwrap_value
+from coldq.inputs import convert_parameter, convert_table, copy_table, has_naive_nanoseconds, is_instance, unwrap_value
 from coldq.options import QueryOptions, Settings
 from coldq.progress import Progress, ProgressCallback, StageProgress, is_interactive, show_progress_line
 from coldq.result import Result
@@ -119,12 +119,16 @@ class Connection:
         positional_values = [] if params is None or isinstance(params, Mapping) else params
         if hasattr(positional_values, "to_arrow"):
             positional_values = unwrap_value(positional_values)
+        numbered_values = {str(number): value for number, value in enumerate(positional_values, 1)}
+        values = {**numbered_values, **named_values}
+        columns = {name: convert_parameter(f"${name}", value) for name, value in values.items()}
         statement = _native.Statement(
             text,
             replace(self._settings.apply_options(options), has_own_time_zone=bool(options.get("time_zone"))),
-            [convert_parameter(f"${number}", value) for number, value in enumerate(positional_values, 1)],
-            {name: convert_parameter(f"${name}", value) for name, value in named_values.items()},
+            [columns[number] for number in numbered_values],
+            {name: columns[name] for name in named_values},
             {name: convert_table(name, table) for name, table in (tables or {}).items()},
+            [name for name, value in values.items() if has_naive_nanoseconds(value, columns[name].field(0).type)],
         )
         # Another thread may have called `close` during the conversions, and so have ended the statement's transaction.
         self._check_is_open()

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from decimal import Decimal
 from importlib import metadata
 from typing import Any
 from urllib.parse import ParseResult
@@ -21,15 +20,15 @@ from sqlglot import expressions
 
 import coldq
 from coldq.conversion import NANOSECONDS_BY_UNIT, check_times, convert_intervals, convert_to_pandas, convert_to_polars
+from coldq.ibis_decimals import choose_decimal_type, install_decimal_normalization
 from coldq.ibis_results import convert_result, is_lossy_conversion
 from coldq.ibis_timestamps import check_timestamp_literals, install_normalization
 from coldq.inputs import fold_name
 from coldq.iteration import require_complete_iteration
 from coldq.options import create_catalog_url, parse_url_options
 
-MAX_DECIMAL_PRECISION = 38
-
 install_normalization()
+install_decimal_normalization()
 
 
 class TypeMapper(DuckDBType):
@@ -40,19 +39,6 @@ class TypeMapper(DuckDBType):
         if dtype.timezone is not None and (dtype.scale or 0) > 6:
             return expressions.DataType(this=expressions.DataType.Type.USERDEFINED, kind="TIMESTAMPTZ_NS")
         return super()._from_ibis_Timestamp(dtype)
-
-
-def choose_decimal_type(value: Decimal) -> dt.Decimal:
-    """Returns the default, `DECIMAL(18, 3)`, widened until it holds the finite `value`.
-
-    A larger scale gets a precision of at least 19, because the product of two narrower decimals has at most 18 digits.
-    """
-    integer_digits, _, fraction_digits = f"{value.copy_abs():f}".partition(".")
-    integer_count, fraction_count = len(integer_digits.lstrip("0")), len(fraction_digits.rstrip("0"))
-    if integer_count + fraction_count > MAX_DECIMAL_PRECISION:
-        raise IbisInputError(f"the literal {value} has more than {MAX_DECIMAL_PRECISION} digits; quantize it")
-    scale = max(fraction_count, min(3, MAX_DECIMAL_PRECISION - integer_count))
-    return dt.Decimal(max(19 if scale > 3 else 18, integer_count + scale), scale)
 
 
 class NamedColumns(ops.Relation):

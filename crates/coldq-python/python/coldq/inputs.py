@@ -65,6 +65,20 @@ def convert_parameter(name: str, value: Any) -> pa.Table:
         raise TypeError(f"cannot bind parameter {name} of type {type(value).__name__}: {error}") from error
 
 
+def has_naive_nanoseconds(value: Any, data_type: pa.DataType) -> bool:
+    """Returns true if `value`, which was converted to `data_type`, has a naive `pandas.Timestamp` in nanoseconds."""
+    if pa.types.is_struct(data_type):
+        fields = [field for field in data_type if isinstance(value, Mapping) and field.name in value]
+        return any(has_naive_nanoseconds(value[field.name], field.type) for field in fields)
+    if not pa.types.is_list(data_type):
+        return data_type == pa.timestamp("ns") and is_instance(value, "Timestamp", ["pandas"])
+    if not (pa.types.is_nested(data_type.value_type) or data_type.value_type == pa.timestamp("ns")):
+        return False
+    elements = unwrap_value(value)
+    is_list = isinstance(elements, Collection) and not isinstance(elements, SCALAR_COLLECTIONS)
+    return is_list and any(has_naive_nanoseconds(element, data_type.value_type) for element in elements)
+
+
 def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_nan_null: bool = False) -> pa.Array:
     """Like `pyarrow.array`, which converts all times to the type of the first, and pandas' times to microseconds.
 
@@ -225,7 +239,7 @@ def convert_times(values: list[Any]) -> pa.Array:
 
 
 def needs_nanosecond_type(value: Any) -> bool:
-    """A naive `pandas.Timestamp` gets the type of its unit, since the type decides the zone of a cast to an instant."""
+    """A naive `pandas.Timestamp` gets the type of its unit, since a stored value's type decides its zone."""
     is_naive = isinstance(value, datetime) and value.tzinfo is None
     return (is_naive and getattr(value, "unit", "") == "ns") or getattr(value, "nanosecond", 0) > 0
 

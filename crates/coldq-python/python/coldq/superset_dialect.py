@@ -43,13 +43,43 @@ def join_tokens(sql: str, tokens: list[Any], keeps_comments: bool) -> str:
     return "".join(parts)
 
 
+def find_source_texts(expression: Any) -> tuple[str, str] | None:
+    """Returns the text of an unchanged tree of this dialect, without and with its comments."""
+    source = (getattr(expression, "_meta", None) or {}).get(SOURCE_KEY)
+    return source[1:] if source is not None and source[0] == describe_tree(expression) else None
+
+
+def keep_source_texts(create_generator: Callable[..., Any]) -> Callable[..., Any]:
+    """Wraps Superset's factory of generators. It uses the generic dialect to make the comments of a clause harmless.
+
+    That generator then omits the comments of a tree of this dialect, and changes nothing else in its text.
+    """
+
+    def create_wrapped_generator(dialect_name: Any, **options: Any) -> Any:
+        generator = create_generator(dialect_name, **options)
+        if dialect_name is not None:
+            return generator
+
+        class SourceGenerator(type(generator)):  # type: ignore[misc]
+            __slots__ = ()
+
+            def generate(self, expression: Any, copy: bool = True) -> Any:
+                texts = find_source_texts(expression)
+                return super().generate(expression, copy=copy) if texts is None else texts[0]
+
+        generator.__class__ = SourceGenerator
+        return generator
+
+    return create_wrapped_generator
+
+
 class ColdqDialect(DuckDB):
     class Tokenizer(DuckDB.tokenizer_class):  # type: ignore[valid-type,misc]
         # Otherwise `0x10` becomes `0 AS x10`.
         HEX_STRINGS = [("0x", ""), ("0X", "")]  # noqa: RUF012
 
     class Parser(DuckDB.parser_class):  # type: ignore[valid-type,misc]
-        """Superset generates a chart's expression that has a comment in its own dialect, so the trees matter too."""
+        """A changed tree is generated again, so the trees matter too."""
 
         # Superset's sqlglot follows DuckDB 1, whose `~` matches the whole text. Here it matches any part.
         RANGE_PARSERS = {  # noqa: RUF012
@@ -89,10 +119,10 @@ class ColdqDialect(DuckDB):
 
     class Generator(DuckDB.generator_class):  # type: ignore[valid-type,misc]
         def sql(self, expression: Any, key: str | None = None, comment: bool = True) -> Any:
-            source = None if key else (getattr(expression, "_meta", None) or {}).get(SOURCE_KEY)
-            if source is None or source[0] != describe_tree(expression):
+            texts = None if key else find_source_texts(expression)
+            if texts is None:
                 return super().sql(expression, key, comment)
-            _, bare_text, commented_text = source
+            bare_text, commented_text = texts
             # Indentation must not reach the lines of a string literal.
             if not self.comments:
                 return self._replace_line_breaks(bare_text)

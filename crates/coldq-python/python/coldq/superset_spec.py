@@ -4,9 +4,10 @@ from typing import Any
 
 from superset.db_engine_specs.base import BaseEngineSpec
 from superset.db_engine_specs.duckdb import DuckDBEngineSpec
+from superset.sql import parse
 from superset.sql.parse import SQLGLOT_DIALECTS, LimitMethod
 
-from coldq.superset_dialect import ColdqDialect
+from coldq.superset_dialect import ColdqDialect, keep_source_texts
 
 
 class ColdqEngineSpec(BaseEngineSpec):
@@ -25,3 +26,6 @@ class ColdqEngineSpec(BaseEngineSpec):
 
 
 SQLGLOT_DIALECTS.setdefault(ColdqEngineSpec.engine, ColdqDialect)
+# An engine spec has no extension point for a chart's custom SQL.
+if hasattr(parse, "_normalized_generator"):
+    parse._normalized_generator = keep_source_texts(parse._normalized_generator)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use coldq_functions::row_order::VirtualColumn;
 use coldq_functions::types::normalize_type;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
 use datafusion::common::{Column, JoinType, Result, TableReference, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::datasource::provider_as_source;
@@ -239,6 +240,9 @@ impl Binder<'_> {
             let mut value = Typed::new(expr, data_type);
             if let Some(original) = original_fields.next() {
                 value = self.resolver.restore_original_type(value, &normalize_type(original.data_type()))?;
+            }
+            if (self.options.type_rules.is_untyped_column)(provider.as_ref(), field.name()) {
+                value = Typed::create_null(&DataType::Null)?;
             }
             let name = VirtualColumn::unescape_stored_name(field.name());
             let value = self.define_column(&value, name, &mut definitions);

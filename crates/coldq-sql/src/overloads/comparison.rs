@@ -9,6 +9,7 @@ use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{Expr, Operator, SortExpr, binary_expr, lit};
 
 use super::aggregate::SortKey;
+use super::markers::keep_added_times;
 use super::{Arithmetic, Resolver, Typed};
 
 /// An operand appears twice in the result of `coalesce`, so each level of nested calls doubles its size.
@@ -230,7 +231,7 @@ impl Resolver {
                 }
                 Typed::call_kernel(name, values, data_type)?
             }
-            ("typeof", [value]) => Typed::from_text(format_type(&value.data_type)),
+            ("typeof", [value]) => keep_added_times(Typed::from_text(format_type(&value.data_type)), value)?,
             ("error", [message]) => self.coerce_to_text(message)?.apply("error", [], DataType::Null)?,
             _ => return Ok(None),
         }))

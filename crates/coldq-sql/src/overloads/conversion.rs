@@ -146,11 +146,10 @@ impl Resolver {
             (Timestamp(_, Some(_)), Timestamp(_, None)) => {
                 convert_plainly(&shift_to_local(value, &Typed::from_text(self.time_zone))?, target)
             }
-            // DuckDB reads a DATE or TIMESTAMP as UTC when it widens it to nanoseconds, whatever the session's zone.
-            (Date32 | Timestamp(TimeUnit::Microsecond, None), Timestamp(TimeUnit::Nanosecond, Some(_))) => {
-                convert_plainly(value, target)
-            }
             (Date32 | Timestamp(_, None), Timestamp(unit, Some(_))) => {
+                if self.zone_choices.choose_utc(source, *unit == TimeUnit::Nanosecond) {
+                    return convert_plainly(value, target);
+                }
                 shift_to_utc(&convert_plainly(value, &Timestamp(*unit, None))?, &Typed::from_text(self.time_zone))
             }
             _ => convert_plainly(value, target),

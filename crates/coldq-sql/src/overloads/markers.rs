@@ -6,7 +6,7 @@ use datafusion::arrow::array::AsArray;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, lit, when};
 
 use super::Typed;
 
@@ -71,4 +71,13 @@ pub(super) fn unmark_uuids(value: Typed) -> Result<Typed> {
         return Ok(value);
     }
     value.apply("unmark_uuids", [], value.data_type.clone())
+}
+
+/// Keeps the sums of a date and a time in `operand` visible beside `constant`, since the planner decides their types.
+pub(super) fn keep_added_times(constant: Typed, operand: &Typed) -> Result<Typed> {
+    if !operand.expr.exists(|node| Ok(is_call(node, "mark_added_time")))? {
+        return Ok(constant);
+    }
+    let expr = when(lit(false).and(operand.expr.clone().is_null()), constant.expr.clone()).otherwise(constant.expr)?;
+    Ok(Typed::new(expr, constant.data_type))
 }

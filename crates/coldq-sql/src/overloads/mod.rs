@@ -32,6 +32,7 @@ pub(crate) use list::convert_null_to_list;
 pub(crate) use markers::{has_marked_constant, has_uuid_parameter, mark_explicit_cast};
 pub(crate) use typed::Typed;
 
+use crate::naive_timestamps::ZoneChoices;
 use crate::type_rules::AddedTimes;
 
 /// The settings on which the meaning of an expression depends.
@@ -42,6 +43,7 @@ pub(crate) struct Resolver {
     /// The value of `now()`. It is `None` in a materialized view.
     pub now_microseconds: Option<i64>,
     pub added_times: Rc<AddedTimes>,
+    pub zone_choices: Rc<ZoneChoices>,
 }
 
 impl Resolver {

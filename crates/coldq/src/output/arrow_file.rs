@@ -1,14 +1,14 @@
-//! Converts rows for an Arrow file. A UUID gets Arrow's extension type. Arrow has no zoned time, so such a column has its
+//! Converts rows for an Arrow file. A UUID column gets Arrow's extension type. Arrow has no zoned time, so such a column has its
 //! times in UTC, and the metadata by which a local table recognizes them.
 
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use coldq_encoding::{
     SubstitutedType, attach_substituted_types, convert_array, encode_parameter, get_portable_schema,
-    get_substituted_types,
+    get_substituted_types, has_unchecked_uuids,
 };
 use itertools::Itertools;
 
@@ -18,30 +18,19 @@ pub(super) struct ArrowFileSchema {
     pub schema: SchemaRef,
 }
 
-/// In a column that [`encode_parameter`] has returned, only UUIDs have a fixed size.
-fn mark_uuid_fields(field: &Field) -> Field {
-    let mark_child = |child: &FieldRef| Arc::new(mark_uuid_fields(child));
-    let data_type = match field.data_type() {
-        DataType::List(child) => DataType::List(mark_child(child)),
-        DataType::Map(child, is_sorted) => DataType::Map(mark_child(child), *is_sorted),
-        DataType::Struct(children) => DataType::Struct(children.iter().map(mark_child).collect()),
-        DataType::FixedSizeBinary(_) => {
-            let entries = [("ARROW:extension:name", "arrow.uuid"), ("ARROW:extension:metadata", "")];
-            let metadata = entries.map(|(key, value)| (key.to_owned(), value.to_owned()));
-            return field.clone().with_metadata(std::collections::HashMap::from(metadata));
-        }
-        other => other.clone(),
-    };
-    field.clone().with_data_type(data_type)
+fn mark_uuid_field(field: Field) -> Field {
+    let entries = [("ARROW:extension:name", "arrow.uuid"), ("ARROW:extension:metadata", "")];
+    field.with_metadata(std::collections::HashMap::from(entries.map(|(key, value)| (key.to_owned(), value.to_owned()))))
 }
 
 impl ArrowFileSchema {
     pub fn new(row_schema: &Schema) -> Result<Self> {
         let (mut uuid_columns, mut encoded_fields) = (Vec::new(), Vec::new());
         for field in row_schema.fields() {
-            // A leaf that may also have other text stays text.
+            // A leaf that may also have other text stays text. So do nested UUIDs, which pandas cannot convert.
+            let is_text = has_unchecked_uuids(field) || field.data_type().is_nested();
             let types = get_substituted_types(field).into_iter();
-            let types = types.map(|leaf| leaf.filter(|&leaf| leaf == SubstitutedType::Uuid)).collect_vec();
+            let types = types.map(|leaf| leaf.filter(|&leaf| leaf == SubstitutedType::Uuid && !is_text)).collect_vec();
             let field = attach_substituted_types(Field::clone(field), &types);
             let has_uuid = types.iter().any(Option::is_some);
             let data_type = match has_uuid {
@@ -55,7 +44,7 @@ impl ArrowFileSchema {
         let fields = itertools::izip!(portable_schema.fields(), row_schema.fields(), &uuid_columns).map(
             |(field, row_field, uuid_column)| {
                 let field = attach_substituted_types(Field::clone(field), &get_substituted_types(row_field));
-                if uuid_column.is_some() { mark_uuid_fields(&field) } else { field }
+                if uuid_column.is_some() { mark_uuid_field(field) } else { field }
             },
         );
         let schema = Arc::new(Schema::new(fields.collect_vec()));

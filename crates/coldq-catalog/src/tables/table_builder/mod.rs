@@ -346,7 +346,8 @@ pub async fn index_objects(
     objects: Vec<ObjectSummary>,
     options: &SchemaOptions,
 ) -> Result<TableRecord> {
-    TableBuilder::new(url.clone(), read_indexes(store, url, objects).await?, options)?.build_record(store).await
+    let builder = TableBuilder::new(url.clone(), read_indexes(store, url, objects).await?, options)?;
+    builder.build_record(store).await?.detect_untyped_columns()
 }
 
 /// Skips the objects that are not Parquet files.

@@ -15,8 +15,8 @@ use datafusion_proto::bytes::Serializeable;
 use itertools::Itertools;
 
 use super::marks::{
-    Mark, Marks, can_keep_marks, find_zoned_column, list_substitutes, merge_marks, remove_plain_marks,
-    remove_uuid_marks,
+    Mark, Marks, can_keep_marks, find_zoned_column, list_substitutes, mark_merged_text, merge_marks,
+    remove_plain_marks, remove_uuid_marks,
 };
 use super::time_offsets::{OffsetChecks, drops_offset};
 
@@ -39,6 +39,11 @@ pub(super) fn find_call<'a>(expression: &'a Expr, name: &str) -> Option<&'a Scal
 
 pub(super) fn is_marker(expression: &Expr) -> bool {
     matches!(expression, Expr::ScalarFunction(call) if MARKER_KERNELS.contains(&call.name()))
+}
+
+pub(super) fn is_uuid_or_null_literal(expression: &Expr) -> bool {
+    let is_valid = |value: &ScalarValue| value.is_null() || value.try_as_str().flatten().and_then(parse_uuid).is_some();
+    expression.as_literal().is_some_and(is_valid)
 }
 
 /// Returns the indices of the children that `expression` compares, or from which it takes its value.
@@ -151,8 +156,12 @@ impl Scope<'_> {
                 return Ok(Transformed::no(child));
             }
             let text = child.as_literal().and_then(|value| value.try_as_str().flatten());
-            if merged == [Mark::Uuid] && text.is_some_and(|text| parse_uuid(text).is_none()) {
+            if matches!(merged[..], [Mark::Uuid | Mark::UncheckedUuid])
+                && text.is_some_and(|text| parse_uuid(text).is_none())
+            {
                 merged = vec![Mark::UuidOrText];
+            } else if !is_uuid_or_null_literal(&child) {
+                mark_merged_text(&mut merged, marks);
             }
             self.convert_operand(child, marks, &merged).map(Transformed::yes)
         };
@@ -215,7 +224,8 @@ impl Scope<'_> {
                 rewrite_body(&mut call, &types, &argument_marks, self.offset_checks)?
             }
             ("hash", _) if argument_marks.iter().flatten().any(|mark| mark.get_stored_type().is_some()) => {
-                let is_substituted = |marks: &Marks| matches!(marks[..], [Mark::Uuid | Mark::ZonedTime(_)]);
+                let is_substituted =
+                    |marks: &Marks| matches!(marks[..], [Mark::Uuid | Mark::UncheckedUuid | Mark::ZonedTime(_)]);
                 let flags = argument_marks[..types.len() - 1].iter().map(is_substituted);
                 let mask = flags.map(|flag| if flag { '1' } else { '0' }).collect();
                 call.args.insert(0, lit(ScalarValue::Utf8View(Some(mask))));

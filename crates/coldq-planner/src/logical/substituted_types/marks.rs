@@ -13,6 +13,8 @@ pub(super) enum Mark {
     #[default]
     Plain,
     Uuid,
+    /// A UUID, or text that it was merged with. A write stores it as a UUID, and refuses other text.
+    UncheckedUuid,
     /// A UUID, or a literal such as `'none'`.
     UuidOrText,
     /// A time from text, which may have had an offset. Has the IDs of the implicit casts that may have parsed it.
@@ -39,7 +41,7 @@ impl Mark {
 
     pub fn get_stored_type(&self) -> Option<SubstitutedType> {
         match self {
-            Self::Uuid => Some(SubstitutedType::Uuid),
+            Self::Uuid | Self::UncheckedUuid => Some(SubstitutedType::Uuid),
             Self::UuidOrText => Some(SubstitutedType::UuidOrText),
             Self::ZonedTime(_) => Some(SubstitutedType::ZonedTime),
             Self::Plain | Self::ParsedText(_) | Self::DroppedOffset => None,
@@ -57,7 +59,7 @@ impl Mark {
     }
 
     pub fn is_uuid(&self) -> bool {
-        matches!(self, Self::Uuid | Self::UuidOrText)
+        matches!(self, Self::Uuid | Self::UncheckedUuid | Self::UuidOrText)
     }
 }
 
@@ -80,6 +82,15 @@ pub(super) fn merge_marks<'a>(operands: impl IntoIterator<Item = &'a Marks>) -> 
     marked_operands.reduce(merge_pair).unwrap_or_default()
 }
 
+/// Updates `merged` for an operand with `marks`, whose plain leaves may have any text.
+pub(super) fn mark_merged_text(merged: &mut Marks, marks: &Marks) {
+    for (index, mark) in merged.iter_mut().enumerate() {
+        if *mark == Mark::Uuid && !marks.get(index).is_some_and(Mark::is_uuid) {
+            *mark = Mark::UncheckedUuid;
+        }
+    }
+}
+
 /// Returns true if a value of `data_type` has the leaves that `marks` describe.
 pub(super) fn can_keep_marks(marks: &Marks, data_type: &DataType) -> bool {
     let leaf_types = list_substitutes(data_type);
@@ -99,7 +110,7 @@ pub(super) fn format_masks(marks: &Marks) -> LeafMasks {
     };
     LeafMasks {
         uuid_mask: format_mask(|mark| match mark {
-            Mark::Uuid => '1',
+            Mark::Uuid | Mark::UncheckedUuid => '1',
             Mark::UuidOrText => '2',
             _ => '0',
         }),

@@ -15,6 +15,7 @@ use coldq_encoding::SubstitutedTypes;
 use coldq_scan::{ColumnSubstitution, ParquetTable};
 use coldq_sql::{PlannedQuery, ResolvedPlan, TypeRules};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::datasource::{provider_as_source, source_as_provider};
@@ -23,8 +24,8 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, Projection, TableScan, Values};
 use itertools::Itertools;
 
-use self::expressions::{Scope, is_marker};
-use self::marks::{Mark, Marks, format_masks, merge_marks, remove_uuid_marks};
+use self::expressions::{Scope, is_marker, is_uuid_or_null_literal};
+use self::marks::{Mark, Marks, format_masks, mark_merged_text, merge_marks, remove_uuid_marks};
 use self::time_offsets::OffsetChecks;
 
 /// The rows that a scan shares with the first input of an enclosing node.
@@ -145,7 +146,13 @@ impl PlanRewriter<'_> {
                     let marks = input_marks.iter().map(|marks: &ColumnMarks| &marks[index]).collect_vec();
                     let find_typed_input = || plan.inputs().into_iter().position(|input| !is_null_column(input, index));
                     let is_plain_time = is_time && find_typed_input().is_some_and(|first| marks[first].is_empty());
-                    if is_plain_time { Marks::new() } else { merge_marks(marks) }
+                    let mut merged = if is_plain_time { Marks::new() } else { merge_marks(marks.iter().copied()) };
+                    for (input, marks) in plan.inputs().into_iter().zip(marks) {
+                        if merged.contains(&Mark::Uuid) && !is_null_column(input, index) {
+                            mark_merged_text(&mut merged, marks);
+                        }
+                    }
+                    merged
                 };
                 let merged = (0..column_count).map(merge_column).collect();
                 return Ok((unify_inputs(plan, &input_marks, &merged, offset_checks)?, merged));
@@ -169,8 +176,11 @@ fn rewrite_values(mut rows: Values, offset_checks: &OffsetChecks) -> Result<(Log
     for index in 0..rows.schema.fields().len() {
         let entries = rows.values.iter_mut().map(|row| scope.rewrite_expression(std::mem::take(&mut row[index])));
         let entries: Vec<_> = entries.try_collect()?;
-        let merged = merge_marks(entries.iter().map(|(_, marks)| marks));
+        let mut merged = merge_marks(entries.iter().map(|(_, marks)| marks));
         for (row, (entry, marks)) in rows.values.iter_mut().zip(entries) {
+            if !is_uuid_or_null_literal(&entry) {
+                mark_merged_text(&mut merged, &marks);
+            }
             row[index] = scope.convert_operand(entry, &marks, &merged)?;
         }
         column_marks.push(merged);
@@ -189,7 +199,13 @@ fn rewrite_scan(scan: &TableScan, offset_checks: &OffsetChecks) -> Result<(Logic
     // The binder's scans have all columns, of which the virtual ones are last.
     substitutions.resize_with(scan.projected_schema.fields().len(), Default::default);
     let marks = std::iter::zip(&substitutions, scan.projected_schema.fields())
-        .map(|(substitution, field)| Mark::from_types(&substitution.types, field.name()))
+        .map(|(substitution, field)| {
+            let mut marks = Mark::from_types(&substitution.types, field.name());
+            if substitution.has_text_files {
+                mark_merged_text(&mut marks, &Marks::new());
+            }
+            marks
+        })
         .collect_vec();
     let normalize_column = |scope: &Scope, index: usize, column| match substitutions[index].has_text_files {
         true => scope.convert_operand(column, &remove_uuid_marks(&marks[index]), &marks[index]),
@@ -250,19 +266,25 @@ fn rewrite_query(plan: &LogicalPlan, table_marks: &[Marks], time_zone: &str) -> 
     if result.is_ok() && offset_checks.has_checked_cast() { run_pass() } else { result }
 }
 
-/// Also returns the substituted types of each result column, which are `table_types` if the rows go into a table.
+/// Also returns the substituted types of each result column, which are `table_types` if the rows go into a table, and
+/// whether its UUIDs may have other text.
 pub(crate) fn apply_substituted_types(
     query: &PlannedQuery,
     table_types: Option<&[SubstitutedTypes]>,
-) -> Result<(LogicalPlan, Vec<SubstitutedTypes>)> {
+) -> Result<(LogicalPlan, Vec<SubstitutedTypes>, Vec<bool>)> {
     let table_columns = table_types.unwrap_or_default().iter().zip(&query.column_names);
     let table_marks = table_columns.map(|(types, name)| Mark::from_types(types, name)).collect_vec();
     let (plan, marks) = rewrite_query(&query.plan, &table_marks, &query.time_zone)?;
     let list_stored_types = || marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect();
-    Ok((plan, table_types.map_or_else(list_stored_types, <[_]>::to_vec)))
+    let unchecked_flags = marks.iter().map(|marks| marks.contains(&Mark::UncheckedUuid)).collect();
+    Ok((plan, table_types.map_or_else(list_stored_types, <[_]>::to_vec), unchecked_flags))
 }
 
-pub const TYPE_RULES: TypeRules = TypeRules { resolve_types, list_zoned_operands };
+pub const TYPE_RULES: TypeRules = TypeRules { resolve_types, list_zoned_operands, is_untyped_column };
+
+fn is_untyped_column(provider: &dyn TableProvider, name: &str) -> bool {
+    provider.downcast_ref::<ParquetTable>().is_some_and(|table| table.get_record().is_untyped_column(name))
+}
 
 fn list_zoned_operands(plan: LogicalPlan) -> BTreeSet<u64> {
     let Some(mut offset_checks) = OffsetChecks::new(&plan, &[], "UTC").ok().filter(|checks| checks.is_enabled) else {
