@@ -47,7 +47,7 @@ Drafts that were wrong, found by working through cases before any ran:
 ## What no reader could tell apart
 
 - A stopped cluster that has written nothing since the backup, and gets one directory of a fork: the disks equal those of a fork in which two nodes were restored from that
-  backup. The fork's writes appear, and Raft replaces no entry.
+  backup. Raft would replace no entry, so [the store nodes' record of leaders](bugs/stopped-index-followed-another-history.md) decides.
 - Two directories of another history in a stopped cluster look like one foreign directory in that history. The third replica is kept in `group-N.discarded`.
 - Forks in which both branches ran only on builds with consecutive terms can have equal log IDs.
 - One history can look like two. A leader of term 2 has uncommitted entries. A leader of term 3 crashes before it replicates its first entry. The first is elected again,

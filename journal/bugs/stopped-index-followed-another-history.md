@@ -10,11 +10,21 @@
   A model that checked it noted that the store nodes' `index_id` could identify another cloud's directory, though not a restored one. That is unused: one rule covers both, at the cost above.
   It also found that `cloud up` did not wait for its nodes' exit if it was stopped before it was ready. It now does, [and only for theirs](early-stop-waited-for-an-inherited-child.md).
 
-## Open: a group that was idle since the fork
+## A group that was idle since the fork
 
-One directory of a fork, beside two that have committed nothing since, only extends their logs. The fork's writes and deletions appear.
-The same three disks arise in one history, when one replica was down during those writes and another returns with an old copy. There the group must follow the longest log, or lose confirmed writes:
-`nodes_with_old_copies_of_their_disks_lose_nothing` is that case. So the index alone cannot decide.
+One directory of a fork, beside two that have committed nothing since, only extends their logs. The fork's writes and deletions appeared.
+The same three disks arise in one history, from a backup that stopped one node at a time, or when one replica was down and another returns with an old copy. There the group must follow the longest log.
+So the index alone cannot decide, and waiting in both cases would have stopped the documented restore.
 
-Untried: store nodes could record each leader that they have used, and the group could wait if its longest log has a leader that none of them knows. That makes a restart depend on the store nodes,
-and makes a deliberate restore of another cloud's backup need a confirmation. The expected failure is `fork_of_an_idle_stopped_cluster_is_not_followed`.
+**Fix.** Each replica tells the first five store nodes the terms of its group's leaders, within 0.2 s of a new one. A starting replica whose last write is from a leader that neither peer has seen
+is followed only if one of those nodes knows that term. Otherwise the group waits, and the error names both choices. A restore of another cloud's backup needs no confirmation if two replicas have its last leader.
+Delaying a new leader's writes until its term is recorded was rejected: it would slow every failover, and a missing record only makes the group wait.
+
+The test of the second choice found that `accept-index-loss` let two replicas with older logs elect each other, against the source that it had chosen. With all three present, they now recover from that source.
+
+**Cost.** An empty file on five store nodes for each election. In the ambiguous state, a start needs one of them.
+
+**Limit.** Store nodes without any record, because their disks are new or have only run an earlier release, object to nothing.
+
+**Tests.** `fork_of_an_idle_stopped_cluster_is_not_followed`, which was an expected failure; `fork_of_an_idle_stopped_cluster_is_followed_at_the_operators_request`;
+`stopped_cluster_follows_its_own_leader_that_only_one_replica_knows`.

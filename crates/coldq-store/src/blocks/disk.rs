@@ -20,13 +20,15 @@ use tempfile::NamedTempFile;
 
 use super::BlockRange;
 use super::page_cache::{RecentRanges, is_direct_read_cheaper};
-use crate::data_directory::{DataDirectory, create_directory};
+use crate::data_directory::{DataDirectory, create_directory, open_file};
 use crate::error::{StoreError, StoreResult};
 use crate::object::{Block, BlockId};
 use crate::topology::GroupIndex;
 
 /// Has a file for each index group that this node has seen working. See [`BlockDisk::record_index`].
 const FOUNDED_GROUPS_DIRECTORY: &str = "founded-groups";
+/// Has a directory for each index group, with an empty file for the term of each of its leaders.
+const INDEX_TERMS_DIRECTORY: &str = "index-terms";
 const CHUNK_SIZE: usize = 16 << 10;
 const CHECKSUM_SIZE: usize = 4;
 /// Below this size, direct I/O saves nothing.
@@ -119,6 +121,23 @@ impl BlockDisk {
         };
         write_file_atomically(&path, &serde_json::to_vec(&(index_id, epoch))?)?;
         Ok(epoch)
+    }
+
+    fn get_index_terms_path(&self, group: GroupIndex) -> PathBuf {
+        self.directory.path.join(format!("{INDEX_TERMS_DIRECTORY}/{group}"))
+    }
+
+    pub fn record_index_terms(&self, group: GroupIndex, terms: &[u64]) -> io::Result<()> {
+        let directory = self.get_index_terms_path(group);
+        create_directory(&directory)?;
+        terms.iter().try_for_each(|term| open_file(&directory.join(term.to_string())).map(drop))?;
+        File::open(directory)?.sync_all()
+    }
+
+    /// Returns `None` if no term of `group` was recorded.
+    pub fn has_index_term(&self, group: GroupIndex, term: u64) -> io::Result<Option<bool>> {
+        let directory = self.get_index_terms_path(group);
+        directory.try_exists()?.then(|| directory.join(term.to_string()).try_exists()).transpose()
     }
 
     fn create_temporary_file(&self) -> io::Result<NamedTempFile> {

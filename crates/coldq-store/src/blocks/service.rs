@@ -75,6 +75,16 @@ pub enum BlockRequest {
     Verify {
         file: Block,
     },
+    /// Notes durably that `group` has had leaders with these terms.
+    RecordIndexTerms {
+        group: GroupIndex,
+        terms: Vec<u64>,
+    },
+    /// Replies with an `Option<bool>`: whether `term` is recorded, or `None` if no term of `group` is.
+    HasIndexTerm {
+        group: GroupIndex,
+        term: u64,
+    },
 }
 
 impl Service for BlockNode {
@@ -116,6 +126,14 @@ impl Service for BlockNode {
                 let (disk, group_count) = (self.disk.clone(), self.index.topology.get_group_count());
                 let has_used_index = move || Ok(disk.has_founding_marker(group)? || disk.has_blocks(group_count)?);
                 reply.send(run_blocking(has_used_index).await);
+            }
+            BlockRequest::RecordIndexTerms { group, terms } => {
+                let disk = self.disk.clone();
+                reply.send(run_blocking(move || Ok(disk.record_index_terms(group, &terms)?)).await);
+            }
+            BlockRequest::HasIndexTerm { group, term } => {
+                let disk = self.disk.clone();
+                reply.send(run_blocking(move || Ok(disk.has_index_term(group, term)?)).await);
             }
             BlockRequest::GetCounts => reply.send(Ok(self.counters.get_counts())),
             BlockRequest::DeleteIfUnreferenced { block, file_id } => {

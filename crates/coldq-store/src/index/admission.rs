@@ -7,12 +7,12 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use super::disk_space::SpaceLevel;
 use super::protocol::{Command, StoredBody};
-use super::raft_network::STATUS_TIMEOUT;
+use super::raft_network::{ReplicaStatus, STATUS_TIMEOUT};
 use super::replica::Replica;
 use super::rows::{ObjectRecord, ReadRows, encode_object_key};
 use crate::error::{StoreError, StoreResult};
@@ -21,11 +21,12 @@ use crate::object::Content;
 /// Clients commit a decision, such as a query's outcome or the expiry of versions, before they delete what it makes
 /// obsolete. So a body of up to this size may use the reserve, if its write is conditional or replaces an object.
 const MAX_RESERVE_BODY_SIZE: u64 = 16 << 10;
+const LATE_FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Replica {
     pub async fn check_group_space(&self, command: &Command) -> StoreResult<()> {
-        let is_admitted = match (command, self.get_group_space_level()) {
+        let is_admitted = match (command, self.fetch_group_space_level().await) {
             (_, SpaceLevel::Sufficient) => true,
             (
                 Command::PutObject {
@@ -45,11 +46,24 @@ impl Replica {
         if is_admitted { Ok(()) } else { Err(StoreError::DiskFull) }
     }
 
-    fn get_group_space_level(&self) -> SpaceLevel {
+    async fn fetch_group_space_level(&self) -> SpaceLevel {
         let mut levels = self.network.list_peer_space_levels();
         levels.push(self.disk_space.get_level());
         levels.sort_unstable();
-        levels[levels.len().saturating_sub(self.nodes.len() / 2 + 1)]
+        let level = levels[levels.len().saturating_sub(self.nodes.len() / 2 + 1)];
+        // A follower that is late has no current report, and may complete a quorum that has space.
+        let may_be_sufficient = levels.len() < self.nodes.len() && levels.contains(&SpaceLevel::Sufficient);
+        if level < SpaceLevel::Sufficient && may_be_sufficient && Box::pin(self.has_quorum_with_space()).await {
+            return SpaceLevel::Sufficient;
+        }
+        level
+    }
+
+    async fn has_quorum_with_space(&self) -> bool {
+        let calls = self.list_peers().into_iter().map(|node| self.network.fetch_status(node, LATE_FOLLOWER_TIMEOUT));
+        let statuses = join_all(calls).await.into_iter().flatten().chain([self.get_status()]);
+        let has_space = |status: &ReplicaStatus| !status.is_learner && status.space_level == SpaceLevel::Sufficient;
+        statuses.filter(has_space).count() > self.nodes.len() / 2
     }
 
     /// Pauses the replica while its space is critical and its peers are a quorum that has space.

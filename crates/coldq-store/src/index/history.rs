@@ -134,5 +134,20 @@ pub fn find_replica_with_obsolete_blanks(histories: &[&History]) -> Option<usize
     })
 }
 
+/// Returns the index of a starting replica whose last write is from a leader that neither peer has seen, and that leader.
+/// A leader writes only once a peer holds its first entry, so a peer has an old disk, or the replica is from a fork.
+pub fn find_leader_of_one_replica(histories: &[&History]) -> Option<(usize, LeaderIdOf<RaftTypes>)> {
+    histories.iter().enumerate().filter(|(_, history)| !history.is_current).find_map(|(index, history)| {
+        let leader_id = history.last_write_id.max(history.committed_id)?.leader_id;
+        let peers = [&histories[..index], &histories[index + 1..]].concat();
+        let has_seen_leader = |peer: &&History| {
+            peer.last_id.is_some_and(|log_id| log_id.leader_id >= leader_id) || peer.voted_leader_id == Some(leader_id)
+        };
+        // Beside two empty replicas, the group is being founded, or waits for the operator anyway.
+        let has_peer_log = peers.iter().any(|peer| peer.last_id.is_some());
+        (has_peer_log && !peers.iter().any(has_seen_leader)).then_some((index, leader_id))
+    })
+}
+
 #[cfg(test)]
 mod tests;

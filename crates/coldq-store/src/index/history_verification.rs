@@ -103,6 +103,9 @@ impl Replica {
         if let Some(description) = describe_conflict(&self.topology, self.group, &nodes, &histories) {
             return Ok(Verification::Conflict(description));
         }
+        if let Some(description) = self.describe_unknown_leader(&nodes, &histories).await {
+            return Ok(Verification::Conflict(description));
+        }
         let mut state = self.network.unverified_peers.lock();
         if *state != initial_state {
             return Ok(Verification::Pending);

@@ -141,6 +141,9 @@ impl IndexClient {
             let voters = (node == source_node).then(|| voters.clone());
             self.call_replica::<()>(group, node, RaftRequest::ForceVote { vote, voters }).await?;
         }
+        // Two replicas with older logs could elect each other. With all peers present, they recover from the source.
+        statuses
+            .retain(|&(node, status)| node == source_node || status.last_log_id.is_none() || !lost_nodes.is_empty());
         for &(node, _) in &statuses {
             let request = RaftRequest::SkipRecovery { absent_nodes: lost_nodes.clone(), leader_id: vote.leader_id };
             self.call_replica::<()>(group, node, request).await?;

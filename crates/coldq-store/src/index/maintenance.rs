@@ -49,6 +49,7 @@ pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Res
         never = replica.monitor_leadership() => match never {},
         never = replica.complete_directory_rows() => match never {},
         result = replica.verify_returning_peers() => match result? {},
+        never = replica.record_leaders() => match never {},
         never = replica.pause_while_full() => match never {},
         result = maintain_storage(replica) => result,
         result = reclaim_scarce_space(replica) => result,

@@ -17,6 +17,7 @@ mod founding;
 mod history;
 mod history_verification;
 mod hot_ranges;
+mod leader_records;
 mod leadership;
 mod loss_acceptance;
 mod maintenance;

@@ -3,13 +3,16 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
+use std::time::Duration;
 
 use anyhow::Result;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
 use coldq_store::Redundancy;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{SigHandler, Signal, signal};
+use tokio::time::sleep;
 
 use crate::support::samples::*;
 use crate::support::*;
@@ -249,11 +252,8 @@ async fn full_index_disk_refuses_new_objects_and_allows_deletion() -> Result<()>
     Ok(client.delete_objects(BUCKET, &[location.key]).await?)
 }
 
-#[tokio::test]
-async fn one_full_index_node_of_three_stops_no_write_and_catches_up_once_it_has_space() -> Result<()> {
-    let (mut cluster, full_node) = (Cluster::start(ClusterOptions::default()).await?, Node::Index(0));
-    let client = cluster.create_client(0);
-    let locations = Vec::from_iter((0..24).map(|index| locate_key(format!("{index}/key"))));
+async fn start_cluster_with_full_node(full_node: Node) -> Result<Cluster> {
+    let mut cluster = Cluster::start(ClusterOptions::default()).await?;
     cluster.kill_node(full_node)?;
     let mut command = cluster.create_command(full_node);
     command.arg("--min-free-mib=1000000000000");
@@ -263,10 +263,38 @@ async fn one_full_index_node_of_three_stops_no_write_and_catches_up_once_it_has_
         Ok(waits.iter().filter(|text| text.contains("has a full disk")).count() == 3)
     })
     .await?;
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn write_waits_for_a_late_follower_beside_a_full_index_node() -> Result<()> {
+    let (cluster, late_node) = (start_cluster_with_full_node(Node::Index(0)).await?, Node::Index(1));
+    let client = cluster.create_client(0);
+    let locations = Vec::from_iter((0..24).map(|index| locate_key(format!("{index}/key"))));
+    cluster.signal_node(late_node, Signal::SIGSTOP)?;
+    // The leaders' last report of its free space expires.
+    sleep(Duration::from_millis(1200)).await;
+
+    let resume_node = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.signal_node(late_node, Signal::SIGCONT)
+    };
+    let writes = try_join_all(locations.iter().map(|location| write_object(&client, location, 10)));
+    let (write_result, resume_result) = tokio::join!(writes, resume_node);
+
+    write_result?;
+    resume_result
+}
+
+#[tokio::test]
+async fn one_full_index_node_of_three_stops_no_write_and_catches_up_once_it_has_space() -> Result<()> {
+    let full_node = Node::Index(0);
+    let mut cluster = start_cluster_with_full_node(full_node).await?;
+    let client = cluster.create_client(0);
+    let locations = Vec::from_iter((0..24).map(|index| locate_key(format!("{index}/key"))));
 
     for location in &locations {
-        // A follower that is late leaves the leader without a quorum that has space.
-        wait_until("the object is written", async || Ok(write_object(&client, location, 60_000).await.is_ok())).await?;
+        write_object(&client, location, 60_000).await?;
     }
 
     cluster.kill_node(full_node)?;

@@ -93,6 +93,28 @@ impl Store {
         restarted_nodes.iter().try_for_each(|&node| self.cluster.start_node(node))
     }
 
+    /// Restarts all index nodes, each with its directory from the backup at its index.
+    fn restore_from_backups(&mut self, backups: [&Backup; 3]) -> Result<()> {
+        for (node, backup) in NODES.into_iter().zip(backups) {
+            self.cluster.destroy_node(node)?;
+            copy_directory(&backup.directory.path().join(format!("{node:?}")), &self.cluster.get_data_directory(node))?;
+        }
+        NODES.into_iter().try_for_each(|node| self.cluster.start_node(node))
+    }
+
+    /// Returns when the store node has a record of every earlier leader that has committed an entry.
+    async fn record_leaders_again(&mut self) -> Result<()> {
+        let (nodes, mut directory) = (self.cluster.list_nodes(), self.cluster.get_data_directory(Node::Store(0)));
+        directory.push("index-terms");
+        nodes.iter().try_for_each(|&node| self.cluster.kill_node(node))?;
+        directory.exists().then(|| fs::remove_dir_all(&directory)).transpose()?;
+        nodes.iter().try_for_each(|&node| self.cluster.start_node(node))?;
+        wait_until("each group's leaders are recorded", async || {
+            Ok((0..NODES.len()).all(|group| directory.join(group.to_string()).exists()))
+        })
+        .await
+    }
+
     async fn has_reported_conflict(&self) -> bool {
         let waits = self.cluster.admin.get_status().await.index_recovery_waits;
         waits.iter().any(|text| text.contains("has different histories"))
@@ -212,26 +234,62 @@ async fn two_directories_of_a_fork_do_not_outvote_the_third_in_a_stopped_cluster
     store.verify_keys().await
 }
 
-/// The disks equal those of one history in which one replica lagged and another has an old copy.
+/// Returns a stopped and restarted cluster whose first index node has the directory of a fork, and the fork's keys.
+async fn start_idle_cluster_with_fork() -> Result<(Store, BTreeSet<String>)> {
+    let mut store = Store::start(None).await?;
+    store.write_keys("confirmed").await?;
+    let backup = store.create_backup()?;
+    store.record_leaders_again().await?;
+    let mut fork = Store::start(Some(&backup)).await?;
+    fork.write_keys_to_node("fork", NODES).await?;
+    let fork_backup = fork.create_backup()?;
+    store.restore_from_backups([&fork_backup, &backup, &backup])?;
+    let list_waits = async || store.cluster.admin.get_status().await.index_recovery_waits;
+    let is_reported = |waits: &[String], group| {
+        waits.iter().any(|text| text.contains(&format!("index group {group} may have two histories")))
+    };
+    wait_until("all groups report the fork", async || {
+        let waits = list_waits().await;
+        Ok((0..NODES.len()).all(|group| is_reported(&waits, group)))
+    })
+    .await?;
+    Ok((store, fork.expected_keys))
+}
+
+/// The index's disks equal those of one history in which one replica lagged and another has an old copy.
 #[tokio::test]
-#[should_panic(expected = "missing or unexpected")]
-async fn fork_of_an_idle_stopped_cluster_is_not_followed() {
-    let mut store = Store::start(None).await.unwrap();
-    store.write_keys("confirmed").await.unwrap();
-    let backup = store.create_backup().unwrap();
-    let mut fork = Store::start(Some(&backup)).await.unwrap();
-    fork.write_keys_to_node("abandoned", NODES).await.unwrap();
-    NODES.into_iter().for_each(|node| store.cluster.kill_node(node).unwrap());
-    let fork_backup = fork.create_backup().unwrap();
-    for (node, source) in NODES.into_iter().zip([&fork_backup, &backup, &backup]) {
-        let directory = store.cluster.get_data_directory(node);
-        fs::remove_dir_all(&directory).unwrap();
-        copy_directory(&source.directory.path().join(format!("{node:?}")), &directory).unwrap();
-    }
+async fn fork_of_an_idle_stopped_cluster_is_not_followed() -> Result<()> {
+    let (mut store, _) = start_idle_cluster_with_fork().await?;
 
-    NODES.into_iter().for_each(|node| store.cluster.start_node(node).unwrap());
+    store.cluster.destroy_node(NODES[0])?;
+    store.cluster.start_node(NODES[0])?;
 
-    store.verify_keys().await.unwrap();
+    store.verify_keys().await
+}
+
+#[tokio::test]
+async fn fork_of_an_idle_stopped_cluster_is_followed_at_the_operators_request() -> Result<()> {
+    let (mut store, fork_keys) = start_idle_cluster_with_fork().await?;
+
+    assert_eq!(store.cluster.admin.accept_index_loss().await?, [0, 1, 2]);
+
+    store.expected_keys = fork_keys;
+    store.verify_keys().await
+}
+
+#[tokio::test]
+async fn stopped_cluster_follows_its_own_leader_that_only_one_replica_knows() -> Result<()> {
+    let mut store = Store::start(None).await?;
+    let backup = store.create_backup()?;
+    store.restore_nodes(&NODES, 0, &backup)?;
+    store.cluster.wait_until_healthy().await?;
+    store.write_keys_to_node("confirmed", NODES).await?;
+    let new_backup = store.create_backup()?;
+    store.record_leaders_again().await?;
+
+    store.restore_from_backups([&new_backup, &backup, &backup])?;
+
+    store.verify_keys().await
 }
 
 #[tokio::test]

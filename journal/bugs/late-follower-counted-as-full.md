@@ -1,0 +1,8 @@
+# A late follower counted as a full disk
+
+- Found by: a store test that had to repeat its PUTs on a busy machine.
+- Symptom: with one full index node of three, a PUT got 507 whenever another node had not answered for 1 s.
+- Cause: the leader drops a follower's report of its free space after 1 s, and its only other quorum had the full disk.
+- Fix: before it refuses, a leader that lacks a report asks its peers, for up to 3 s.
+- Cost: beside one full node and one that is paused or cut off, each 507 takes those 3 s.
+- Test: `write_waits_for_a_late_follower_beside_a_full_index_node`.
