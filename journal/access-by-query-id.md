@@ -57,3 +57,13 @@ The first version put the hash into `coldq-protocol`. A new dependency there dis
 
 Analysts can forge each other's running queries, and read everything. Only the third option above, or a stack for each group, closes that.
 `tests/known_issues/test_access_issues.py` shows it.
+
+IAM alone was tried once more, for K21 to K23. The template let an analyst write only the scratch and outcomes with the digits of their tag `ColdqUserHash`, and the shared role kept all.
+Alice's PUT of Bob's commit was then denied, but the role's was allowed, and Alice can invoke that role with a plan that has Bob's query ID. All four expected failures remained.
+The change also denied `doctor`'s check, and would deny every query of an analyst without that tag, so it was dropped.
+
+| Other means | Why it does not help |
+|---|---|
+| [`lambda:SourceFunctionArn`](https://docs.amazonaws.cn/en_us/lambda/latest/dg/permissions-source-function-arn.html) | It names the function, not its caller, so each analyst would need 16 functions |
+| [Tenant isolation](https://docs.aws.amazon.com/lambda/latest/dg/tenant-isolation.html) | It separates execution environments by an identifier that the caller chooses |
+| Denying analysts the reads of others' results, records and catalogs | The shared role reads them for any query, such as `FROM result_ID`. Reading another's result is also a documented feature |

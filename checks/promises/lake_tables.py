@@ -1,4 +1,4 @@
-"""A Delta Lake and an Iceberg table, each in a catalog of its own, that their libraries change during the queries."""
+"""Delta Lake and Iceberg tables, each in a catalog of its own, that their libraries change during the queries."""
 
 import itertools
 import threading
@@ -15,7 +15,10 @@ from checks.promises.client import record_command
 from checks.promises.record import Command, LakeCommit, LakeHistory, Record
 from harness.cloud import Cloud
 
-FORMAT_NAMES = ("delta", "iceberg")
+HINTLESS_FORMAT_NAME = "hintless-iceberg"
+"""Only its catalog knows the current metadata file, so each commit is added by name, and a pattern is refused."""
+ICEBERG_FORMAT_NAMES = ("iceberg", HINTLESS_FORMAT_NAME)
+FORMAT_NAMES = ("delta", *ICEBERG_FORMAT_NAMES)
 HINT_PATH = Path("metadata/version-hint.text")
 BATCH_ROW_COUNT = 1_000
 DELETION_INTERVAL = 3
@@ -30,7 +33,7 @@ def get_catalog_name(format_name: str) -> str:
 
 
 def get_table_url(cloud: Cloud, format_name: str) -> str:
-    suffix = "/metadata/*.metadata.json" if format_name == "iceberg" else ""
+    suffix = "/metadata/*.metadata.json" if format_name in ICEBERG_FORMAT_NAMES else ""
     return f"s3://{cloud.bucket}/data/lake/{format_name}{suffix}"
 
 
@@ -42,7 +45,7 @@ def commit_changes(format_name: str, path: Path) -> Iterator[str]:
     """Appends or deletes rows of the local table at `path`, and yields the checksum of each snapshot."""
     path.mkdir(parents=True)
     schema, ids = pa.schema([("id", pa.int64())]), list[int]()
-    if format_name == "iceberg":
+    if format_name in ICEBERG_FORMAT_NAMES:
         catalog = SqlCatalog("check", uri=f"sqlite:///{path}.db")
         catalog.create_namespace("check")
         table = catalog.create_table("check.ids", schema, location=f"file://{path}")
@@ -51,16 +54,16 @@ def commit_changes(format_name: str, path: Path) -> Iterator[str]:
             # Removes one file and rewrites a part of the next.
             start, end = (index - 2) * BATCH_ROW_COUNT, (index - 1) * BATCH_ROW_COUNT + index
             ids = [value for value in ids if not start <= value < end]
-            (table if format_name == "iceberg" else DeltaTable(path)).delete(f"id >= {start} AND id < {end}")
+            (table if format_name in ICEBERG_FORMAT_NAMES else DeltaTable(path)).delete(f"id >= {start} AND id < {end}")
         else:
             new_ids = range(index * BATCH_ROW_COUNT, (index + 1) * BATCH_ROW_COUNT)
             ids += new_ids
             rows = pa.table([new_ids], schema=schema)
-            if format_name == "iceberg":
+            if format_name in ICEBERG_FORMAT_NAMES:
                 table.append(rows)
             else:
                 write_deltalake(path, rows, mode="append", configuration={"delta.checkpointInterval": "4"})
-        if format_name == "iceberg":
+        if format_name in ICEBERG_FORMAT_NAMES:
             (path / HINT_PATH).write_text(Path(table.metadata_location).name)
         yield format_checksum(ids)
 
@@ -80,17 +83,17 @@ def run_writer(
     """Makes at least one deletion, however short the run is."""
     cloud, table_path = cloud.with_catalog(get_catalog_name(history.format_name)), directory / history.format_name
     bodies: dict[Path, bytes] = {}
-    follows_log = False
+    follows_log, is_hintless = False, history.format_name == HINTLESS_FORMAT_NAME
     for checksum in commit_changes(history.format_name, table_path):
         commit = LakeCommit(checksum, time.time())
         history.commits.append(commit)
         for path in sorted(filter(Path.is_file, table_path.rglob("*")), key=rank_upload):
-            if bodies.get(path) != (body := path.read_bytes()):
+            if bodies.get(path) != (body := path.read_bytes()) and not (is_hintless and path.name == HINT_PATH.name):
                 upload_file(f"lake/{path.relative_to(directory)}", body)
                 bodies[path] = body
         commit.upload_end_time = time.time()
         url = get_table_url(cloud, history.format_name)
-        if history.format_name == "iceberg" and len(history.commits) % NAMED_METADATA_INTERVAL == 0:
+        if is_hintless or (history.format_name == "iceberg" and len(history.commits) % NAMED_METADATA_INTERVAL == 0):
             url, follows_log = url.replace("*.metadata.json", (table_path / HINT_PATH).read_text()), False
             commit.refresh = record_command(cloud, "table", "add", "ids", url)
         else:
@@ -138,10 +141,20 @@ def check_read(history: LakeHistory, command: Command, is_by_url: bool) -> Itera
         yield f"{command.arguments} returned {command.stdout!r}, expected one of {allowed_checksums}"
 
 
+def is_pattern_refusal(command: Command) -> bool:
+    return HINTLESS_FORMAT_NAME in command.arguments[1] and "only its catalog knows" in command.stderr
+
+
 def check_reads(record: Record) -> Iterator[str]:
     for history, is_by_url in record.list_read_histories():
         commands = history.url_reads if is_by_url else history.table_reads
-        if commands[-1].exit_code != 0:
+        if is_by_url and history.format_name == HINTLESS_FORMAT_NAME:
+            yield from (
+                f"{item.arguments} was not refused: {item.stdout!r}" for item in commands if item.exit_code == 0
+            )
+            if not is_pattern_refusal(commands[-1]):
+                yield f"{commands[-1].arguments} was not refused after the restart: {commands[-1].stderr!r}"
+        elif commands[-1].exit_code != 0:
             yield f"{commands[-1].arguments} failed after the restart: {commands[-1].stderr!r}"
         for command in commands:
             yield from check_read(history, command, is_by_url)

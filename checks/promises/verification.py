@@ -14,7 +14,10 @@ from checks.promises.record import CANCELLED_EXIT_CODE, KILLED_EXIT_CODE, Comman
 from harness.comparison import assert_tables_equal
 from harness.reference import Reference, find_ordered_columns
 
-MIN_SUCCESS_RATES = {"standard": 0.999, "reused": 0.999, "chaos": 0.99}
+MIN_SUCCESS_RATES = {"standard": 0.999, "reused": 0.999, "chaos": 0.99, "throttled": 0.95}
+MIN_WRITE_SUCCESS_RATE = 0.8
+# With this many attempts, one kind of write must succeed at least once.
+MIN_JUDGED_WRITE_COUNT = 3
 # A client tries to commit a timeout during the last second before its deadline.
 TIMEOUT_COMMIT_SECONDS = 1
 TIMEOUT_PATTERN = re.compile(r"timed out|timeout|deadline")
@@ -113,7 +116,20 @@ class Verifier:
         success_rate, min_rate = calculate_success_rate(self.record), MIN_SUCCESS_RATES.get(self.record.profile, 0)
         if success_rate < min_rate:
             violations.append(Violation("success-rate", f"success_rate={success_rate:.4f}, expected >= {min_rate}"))
-        return violations
+        return violations + [Violation("write-success-rate", text) for text in self.check_write_success_rate()]
+
+    def check_write_success_rate(self) -> Iterator[str]:
+        """Omits the writes that were killed or interrupted, and the transactions, which may conflict."""
+        successes = {"table add": [write.commit.exit_code == 0 for write in self.record.writes]}
+        for write in self.record.table_writes:
+            if not (write.is_kill_planned or write.is_interrupted):
+                successes.setdefault(write.kind, []).append(write.command.exit_code == 0)
+        for kind, flags in successes.items():
+            if len(flags) >= MIN_JUDGED_WRITE_COUNT and not any(flags):
+                yield f"all {len(flags)} writes of kind={kind} failed"
+        flags = [flag for flags in successes.values() for flag in flags]
+        if sum(flags) < MIN_WRITE_SUCCESS_RATE * len(flags):
+            yield f"{sum(flags)} of {len(flags)} writes succeeded, expected a fraction >= {MIN_WRITE_SUCCESS_RATE}"
 
     def check_versions(self) -> Iterator[str]:
         """Each version has whole files, keeps those of its predecessor, and has what its writer had uploaded."""
@@ -326,7 +342,7 @@ def list_other_failures(record: Record) -> list[Command]:
     for write in record.table_writes:
         if not (write.is_kill_planned and write.command.exit_code == KILLED_EXIT_CODE):
             commands.append(write.command)
-    return [command for command in commands if command.exit_code != 0]
+    return [command for command in commands if command.exit_code != 0 and not lake_tables.is_pattern_refusal(command)]
 
 
 def list_commands(query: Query) -> list[Command]:

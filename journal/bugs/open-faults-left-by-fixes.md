@@ -26,7 +26,6 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | Symptom | Why |
 |---|---|
 | [Deletions on a disk without a free byte can wait](../store-full-disks.md#evidence-and-limits) | It was seen once in six runs, under overload. Its likely cause depends on how many pages a replica has not yet written |
-| An upload or a download times out on a slow link | It depends on timing, so the expected failures in `test_network_issues.py` are not strict |
 | Queued wide queries time out | It depends on the load |
 | [An `INSERT` fails beside two changes of its columns](insertion-fails-beside-added-column.md); [a query without a record lacks its SQL in the history](query-without-a-record.md); [a view's step with 200,000 partitions fails](large-views-never-refreshed.md); [a distinct aggregate with `EXCLUDE` is quadratic](sliding-quantiles-read-each-frame.md) | No test has been written |
 

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness.process import build_environment
-from tests.support.client_fixtures import endless_sql, package_path, samples, tables  # noqa: F401
+from tests.support.client_fixtures import endless_sql, package_path, samples, tables, width_arguments  # noqa: F401
 
 
 @pytest.fixture

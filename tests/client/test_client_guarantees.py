@@ -5,6 +5,8 @@ import json
 import re
 import signal
 import time
+from dataclasses import replace
+from threading import Event
 
 import duckdb
 import pyarrow as pa
@@ -13,10 +15,11 @@ from pyarrow import parquet
 
 from harness.process import get_binary_path
 from harness.proxied_command import run_proxied_command
-from harness.proxy import forward_request
+from harness.proxy import forward_request, start_proxy
 
 # Constant folding computes 10^12 cells of the distance matrix, which takes many minutes.
 SLOW_PLANNING_SQL = "SELECT levenshtein(repeat('ab', 500000), repeat('ba', 500000))"
+NO_ATTEMPTS_JSON = '"attempts":[]'
 
 
 def put_table(cloud, key, table):
@@ -100,29 +103,50 @@ def test_map_with_integer_keys_is_a_json_object(tables):
     assert json.loads(completed.stdout) == {"h": {"0": 100_000, "1": 100_000}}
 
 
-@pytest.mark.parametrize("is_timeout", [False, True])
-def test_failed_query_has_statistics_and_a_timeline(tables, endless_sql, tmp_path, is_timeout):
-    reports = ["--stats", tmp_path / "stats.json", "--timeline", tmp_path / "timeline.html"]
-    failing_sql = "SELECT sum(('x' || n)::INT) FROM numbers"
-    arguments = [endless_sql, "--workers", 2, "--timeout", 6] if is_timeout else [failing_sql]
-    process = tables.run_command("query", *arguments, *reports, check=False)
+def check_reports_of_failure(cloud, directory, *arguments):
+    """Returns the timeline page."""
+    reports = ["--stats", directory / "stats.json", "--timeline", directory / "timeline.html"]
+    process = cloud.run_command("query", *arguments, *reports, check=False)
     assert process.returncode == 1
-    assert (tmp_path / "stats.json").exists(), process.stderr
-    statistics = json.loads((tmp_path / "stats.json").read_text())
+    assert (directory / "stats.json").exists() and (directory / "timeline.html").exists(), process.stderr
+    statistics, page = json.loads((directory / "stats.json").read_text()), (directory / "timeline.html").read_text()
     assert statistics["row_count"] is None and statistics["cost_dollars"] > 0
-    if not is_timeout and "recorded no timeline" in process.stderr:
-        pytest.xfail("known issue: a query that fails before it reports an attempt has no timeline")
-    assert statistics["query_id"] in (tmp_path / "timeline.html").read_text()
+    assert statistics["query_id"] in page
+    return page
 
 
-def test_timeout_that_slow_reads_bring_forward_has_a_timeline(tables, endless_sql, tmp_path):
+def test_failed_query_has_statistics_and_a_timeline(tables, tmp_path):
+    check_reports_of_failure(tables, tmp_path, "SELECT sum(('x' || n)::INT) FROM numbers")
+
+
+def test_timeout_has_statistics_and_a_timeline(tables, endless_sql, width_arguments, tmp_path):
+    page = check_reports_of_failure(tables, tmp_path, endless_sql, *width_arguments, "--timeout", 6)
+    # The default of 480 workers can keep the first task from starting before the timeout is due.
+    assert NO_ATTEMPTS_JSON not in page or not width_arguments
+
+
+def test_query_that_no_worker_starts_has_a_timeline(tables, endless_sql, tmp_path):
+    def withhold_call(_):
+        has_exited.wait()
+
+    has_exited = Event()
+    with start_proxy(handler=withhold_call) as proxy:
+        client = replace(tables, variables={**tables.variables, "AWS_ENDPOINT_URL_LAMBDA": proxy.url})
+        try:
+            client.run_command("query", endless_sql, "--timeout", 6, "--timeline", tmp_path / "page.html", check=False)
+        finally:
+            has_exited.set()
+    assert NO_ATTEMPTS_JSON in (tmp_path / "page.html").read_text()
+
+
+def test_timeout_that_slow_reads_bring_forward_has_a_timeline(tables, endless_sql, width_arguments, tmp_path):
     def delay_outcome_read(request, _):
         if request.method == "GET" and "/outcomes/" in request.path:
             time.sleep(0.45)
         return forward_request(request)
 
-    # The default of 480 workers can keep the first task from starting before the timeout is due.
-    arguments = ["query", endless_sql, "--workers", 2, "--timeout", "6s", "--timeline", tmp_path / "timeline.html"]
+    arguments = ["query", endless_sql, *width_arguments, "--timeout", "6s", "--timeline", tmp_path / "timeline.html"]
     process = run_proxied_command(tables, delay_outcome_read, *arguments)
     assert "did not finish within" in process.stderr
     assert (tmp_path / "timeline.html").exists(), process.stderr
+    assert NO_ATTEMPTS_JSON not in (tmp_path / "timeline.html").read_text() or not width_arguments

@@ -287,7 +287,7 @@ def test_result_without_a_record_is_not_delivered(catalog):
     assert (process.returncode, process.stdout) == (1, "")
 
 
-def run_with_suspended_commit(cloud, sql):
+def run_with_suspended_commit(cloud, *arguments):
     """Returns the process, and whether SIGSTOP was sent before the client stops waiting, 0.1 s before its deadline."""
 
     def handle_request(request, process):
@@ -314,7 +314,7 @@ def run_with_suspended_commit(cloud, sql):
     with start_proxy(cloud.variables["AWS_ENDPOINT_URL_LAMBDA"], withhold_response) as launcher_proxy:
         client = replace(cloud, variables={**cloud.variables, "AWS_ENDPOINT_URL_LAMBDA": launcher_proxy.url})
         try:
-            process = run_proxied_command(client, hide_outcome, "query", "--workers", 2, "--timeout", 4, sql)
+            process = run_proxied_command(client, hide_outcome, "query", "--timeout", 4, *arguments)
         finally:
             has_exited.set()
     assert process.returncode == 1 and "timeout" in process.stderr, process.stderr
@@ -323,10 +323,10 @@ def run_with_suspended_commit(cloud, sql):
     return process, bool(stop_times) and stop_times[0] < deadlines[0] - 0.1
 
 
-def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(tables, endless_sql):
+def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(tables, endless_sql, width_arguments):
     # A proxy that gets no CPU for 0.9 s injects a stalled store instead of a suspension, and "unknown" is then right.
     # The first run with the intended fault decides, whatever its result.
-    runs = (run_with_suspended_commit(tables, endless_sql) for _ in range(10))
+    runs = (run_with_suspended_commit(tables, endless_sql, *width_arguments) for _ in range(10))
     process = next((process for process, is_suspended in runs if is_suspended), None)
     assert process is not None, "no SIGSTOP was sent during the client's commit"
     assert "timeout of 4s" in process.stderr and "unknown" not in process.stderr

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from tests.support.client_fixtures import endless_sql, package_path, samples, tables  # noqa: F401
+from tests.support.client_fixtures import endless_sql, package_path, samples, tables, width_arguments  # noqa: F401
 
 
 @pytest.fixture

@@ -100,7 +100,9 @@ def test_cached_keys_of_a_login_session_are_used(run_with_profile, tables, tmp_p
     assert "samples" in completed.stdout and requests == [], completed.stderr
 
 
-def test_keys_of_a_credential_process_are_renewed_during_a_query(run_with_profile, tables, endless_sql, tmp_path):
+def test_keys_of_a_credential_process_are_renewed_during_a_query(
+    run_with_profile, tables, endless_sql, width_arguments, tmp_path
+):
     keys = {
         "AccessKeyId": tables.variables["AWS_ACCESS_KEY_ID"],
         "SecretAccessKey": tables.variables["AWS_SECRET_ACCESS_KEY"],
@@ -111,7 +113,7 @@ open({str(tmp_path / "calls")!r}, "a").write("x")
 print(json.dumps(dict({keys}, Version=1, Expiration=time.strftime("%FT%TZ", time.gmtime(time.time() + 3)))))
 """)
     profile_text = f"credential_process = {sys.executable} {tmp_path}/keys.py"
-    completed, _ = run_with_profile(profile_text, "query", endless_sql, "--workers", 2, "--timeout", 6)
+    completed, _ = run_with_profile(profile_text, "query", endless_sql, *width_arguments, "--timeout", 6)
     assert "did not finish within its timeout" in completed.stderr
     assert len((tmp_path / "calls").read_text()) > 1
 

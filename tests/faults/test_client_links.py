@@ -14,6 +14,7 @@ from harness.dataset import upload_tables, write_tables
 from harness.objects import list_paths
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
+from tests.support.network_links import run_over_link, start_link
 from tests.support.polling import poll_condition
 
 
@@ -83,3 +84,19 @@ def test_history_through_a_store_node_with_a_fast_clock_does_not_time_out_a_quer
         run_proxied_command(cloud, advance_date, "history").check_returncode()
 
         assert get_history_entry(cloud)["status"] == "running"
+
+
+def test_slow_download_succeeds_after_two_closed_connections(tmp_path):
+    with (
+        start_cloud(tmp_path / "cloud", node_count=1) as cloud,
+        start_link(cloud.variables["AWS_ENDPOINT_URL_S3"]) as link,
+    ):
+        sql = "SELECT hash(range) FROM range(1500000)"
+        query_id = cloud.run_command("query", sql, "--workers", 1, "--detach").stdout.strip()
+        cloud.run_command("result", query_id, "--urls")
+        link.bits_per_second = 8e6
+        # The delay causes a hedged GET. The second connection is closed after the retry timeout of 15 s.
+        link.connect_delay_seconds, link.reset_offsets = 0.2, [8_000_000, 16_000_000]
+        process = run_over_link(cloud, link, "result", query_id, "--output", tmp_path / "result.parquet")
+
+    assert process.returncode == 0, process.stderr

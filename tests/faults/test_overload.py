@@ -38,4 +38,4 @@ def test_scan_of_a_store_with_fixed_capacity_reads_each_chunk_about_once(tmp_pat
 
 
 def test_worker_gets_a_fair_share_of_a_cpu_beside_another_program(tmp_path):
-    assert measure_worker_seconds_beside_a_busy_loop(tmp_path) > 0.25
+    assert measure_worker_seconds_beside_a_busy_loop(tmp_path) > 0.8

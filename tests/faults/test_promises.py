@@ -176,6 +176,17 @@ def read_iceberg_snapshot_before_its_refresh(record, _):
     history.table_reads[-1].start_time = history.table_reads[-1].end_time = history.commits[0].upload_end_time
 
 
+def read_iceberg_pattern_without_a_hint(record, _):
+    history = record.lake_histories[2]
+    history.url_reads.insert(0, history.table_reads[-1])
+
+
+def block_all_refreshes(record, _):
+    record.writes *= 3
+    for write in record.writes:
+        write.commit.exit_code = 1
+
+
 def ignore_restore(record, _):
     history = record.sorted_table_history
     checksum = next(item.checksum for item in history.commits[::-1] if item.checksum != history.commits[-1].checksum)
@@ -254,6 +265,8 @@ ALTERATIONS = {
     read_stale_version: "table-write",
     read_stale_delta_snapshot: "lake-table",
     read_iceberg_snapshot_before_its_refresh: "lake-table",
+    read_iceberg_pattern_without_a_hint: "lake-table",
+    block_all_refreshes: "write-success-rate",
     ignore_restore: "lake-table",
     block_sorted_table: "lake-table",
     repeat_log_position: "transaction",

@@ -1,4 +1,4 @@
-"""The cost and the recovery of the task calls in waves. These tests need idle cores; the simulation has them too."""
+"""The cost and the recovery of the task calls in waves."""
 
 import json
 import time
@@ -19,8 +19,6 @@ from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request, start_proxy
 from tests.support.polling import poll_condition
 from tests.support.prices import DOLLARS_PER_GLACIER_READ
-
-pytestmark = pytest.mark.slow
 
 RUNNING_TASK_COUNT = 12
 TASK_COUNT = 4 * RUNNING_TASK_COUNT
@@ -148,7 +146,9 @@ def test_cancellation_by_a_distant_client_reports_the_cost_of_running_tasks(slow
     assert get_history_entry(cloud)["cost_dollars"] / metered_dollars >= MIN_REPORTED_FRACTION
 
 
+@pytest.mark.slow
 def test_task_whose_commit_stalls_is_repeated(tmp_path):
+    """Its timeout needs idle cores. The simulation has this case too."""
     parent_pids, stalled_pids, committed_paths, lock, has_query_ended = set(), set(), set(), Lock(), Event()
 
     def stall_commits_of_one_call(request):

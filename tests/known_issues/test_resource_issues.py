@@ -8,11 +8,18 @@ from harness.process import CommandError
 
 NUMBERS = "(SELECT i, i % 3 AS k FROM range(2000000) r(i))"
 # Each takes under a second in linear time, and minutes in quadratic time.
+LONG_FRAME = "ORDER BY i ROWS BETWEEN 1000000 PRECEDING AND CURRENT ROW"
 QUADRATIC_STATEMENTS = {
     "asof_condition_on_unique_values": (
         f"SELECT count(*) FROM {NUMBERS} x ASOF JOIN (SELECT *, hash(i) AS v FROM {NUMBERS}) y "
         "ON x.k = y.k AND x.i >= y.i AND hash(x.i) <> y.v",
         1_999_997,
+    ),
+    "sliding_mad": (f"SELECT max(v)::INT FROM (SELECT mad(i) OVER ({LONG_FRAME}) AS v FROM {NUMBERS})", 250_000),
+    "sliding_mode": (f"SELECT count(v) FROM (SELECT mode(i) OVER ({LONG_FRAME}) AS v FROM {NUMBERS})", 2_000_000),
+    "distinct_count_with_exclude": (
+        f"SELECT max(v) FROM (SELECT count(DISTINCT i) OVER ({LONG_FRAME} EXCLUDE CURRENT ROW) AS v FROM {NUMBERS})",
+        1_000_000,
     ),
 }
 EVENTS = """(SELECT i AS id, i * 7919 % 4000000 AS ts, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
@@ -26,8 +33,8 @@ STATEMENTS_BEYOND_MEMORY = {
 }
 
 
-def mark_issue(reason, strict=True):
-    return pytest.mark.xfail(strict=strict, raises=CommandError, reason=reason)
+def mark_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=CommandError, reason=reason)
 
 
 @pytest.fixture(scope="module")

@@ -42,6 +42,12 @@ def endless_sql():
     return "SELECT count(*) FROM numbers a JOIN numbers b ON a.n % 2 = b.n % 2 WHERE (a.n * b.n) % 1000003 = 17"
 
 
+@pytest.fixture(params=[("--workers", 2), pytest.param((), marks=pytest.mark.slow)], ids=["narrow", "wide"])
+def width_arguments(request):
+    """Without arguments, `endless_sql` has 480 busy workers, which starve the store and the tests beside them."""
+    return request.param
+
+
 @pytest.fixture(scope="session")
 def package_path(tmp_path_factory):
     """A directory with the Python package, around the native module that was built beside the binary."""

@@ -3,6 +3,7 @@
 import socket
 import time
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from socketserver import ThreadingTCPServer
 from threading import Lock, Thread
 from urllib.parse import urlsplit
@@ -61,3 +62,8 @@ def start_link(upstream_url, address=("127.0.0.1", 0)):
             yield link
         finally:
             link.shutdown()
+
+
+def run_over_link(cloud, link, *arguments):
+    variables = {**cloud.variables, "AWS_ENDPOINT_URL_S3": link.url}
+    return replace(cloud, variables=variables).run_command(*arguments, check=False)

@@ -29,8 +29,10 @@ def measure_worker_seconds_beside_a_busy_loop(tmp_path):
         with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as process:
             try:
                 os.sched_setaffinity(process.pid, cpus)
+                loops = [psutil.Process(process.pid)]
                 initial_seconds = sum_cpu_seconds(workers)
-                wait_until(lambda: sum_cpu_seconds([psutil.Process(process.pid)]) > 1, "the loop has run for 1 s", 240)
+                final_loop_seconds = sum_cpu_seconds(loops) + 1
+                wait_until(lambda: sum_cpu_seconds(loops) > final_loop_seconds, "the loop has run for 1 s", 240)
                 worker_seconds = sum_cpu_seconds(workers) - initial_seconds
             finally:
                 process.kill()

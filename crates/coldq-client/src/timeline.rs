@@ -8,9 +8,9 @@ use crate::{ClientError, QueryReport, Result};
 const PAGE_TEMPLATE: &str = include_str!("timeline.html");
 
 impl QueryReport {
-    /// Fails unless the query ran with [`crate::QueryOptions::records_timeline`].
+    /// Fails if the query succeeded without [`crate::QueryOptions::records_timeline`]. A failed one may have no attempt.
     pub fn render_timeline(&self) -> Result<String> {
-        if self.statistics.attempts.is_empty() {
+        if self.statistics.attempts.is_empty() && self.row_count.is_some() {
             return Err(ClientError::MissingTimeline(self.record.query_id));
         }
         let stages = self.statistics.stages.iter().enumerate();

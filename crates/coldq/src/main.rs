@@ -38,7 +38,7 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run one SQL statement on workers.
+    /// Run SQL statements on workers.
     Query(query::QueryArgs),
     /// Run SQL interactively, or a script from stdin.
     Shell(shell::ShellArgs),

@@ -24,10 +24,10 @@ use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 #[derive(Debug, Args)]
 pub struct QueryArgs {
-    /// One statement in DuckDB's dialect [default: stdin]
+    /// One or more statements in DuckDB's dialect [default: stdin]
     #[arg(value_parser = parse_sql_argument)]
     sql: Option<String>,
-    /// Read the statement from this file
+    /// Read the statements from this file
     #[arg(long, short, conflicts_with = "sql")]
     file: Option<PathBuf>,
     #[command(flatten)]
@@ -37,7 +37,8 @@ pub struct QueryArgs {
     /// Print the query's ID once it is launched, and exit
     #[arg(long, conflicts_with_all = ["output", "stats", "timeline", "dry_run"])]
     detach: bool,
-    /// Print the estimated bytes, workers, seconds and dollars, and launch nothing
+    /// Print the estimated bytes, workers, seconds and dollars, and launch nothing. A query that depends on the rows
+    /// of another, such as a variable's or a PIVOT's columns, gets no estimate
     #[arg(long)]
     dry_run: bool,
 }
@@ -56,7 +57,7 @@ pub struct QuerySettings {
     /// Fail if there is no result after this time, such as 90s or 5m [default: 60s]
     #[arg(long, value_parser = parse_timeout)]
     timeout: Option<Duration>,
-    /// Refuse a query that is estimated to cost more, and stop one that does
+    /// Refuse a query whose scans are estimated to cost more, and stop one that costs more
     #[arg(long = "max-cost", value_name = "DOLLARS", env = "COLDQ_MAX_COST")]
     #[arg(default_value_t = DEFAULT_MAX_COST_DOLLARS, value_parser = parse_dollars)]
     max_cost_dollars: f64,

@@ -1,5 +1,6 @@
 //! Reads a saved result in bounded memory, and verifies it against its manifest.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -11,7 +12,7 @@ use coldq_protocol::ipc_schema::decode_schema;
 use coldq_protocol::{QueryId, ResultManifest, ResultPart};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::QueryClient;
@@ -26,6 +27,9 @@ const READ_AHEAD_BYTES: u64 = 16 << 20;
 const READ_AHEAD_FILE_COUNTS: std::ops::RangeInclusive<u64> = 3..=64;
 /// A saved result has no deadline, so a read outlasts the failover of a store node.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// A response with more bytes is no error document.
+const MIN_BODY_BYTES: u64 = 64 << 10;
+const BODY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CORRUPT_READ_COUNT: u32 = 3;
 const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
 
@@ -120,15 +124,31 @@ impl QueryClient {
     }
 }
 
-/// Tries twice, since a suspension of this process can use up one `file_timeout`.
+/// Tries twice, since a suspension of this process can use up one `file_timeout`, and a slow body that breaks off can
+/// use up [`READ_RETRY_TIMEOUT`].
 async fn download_file(
     platform: &Platform,
     location: &ObjectLocation,
     file_timeout: Duration,
 ) -> Result<Bytes, CloudError> {
-    for _ in 0..2 {
-        if let Ok(object) = timeout(file_timeout, platform.read_object(location, None)).await {
-            return Ok(object?.body);
+    for is_last_try in [false, true] {
+        let mut has_received_body = false;
+        let observe_bodies = async {
+            while platform.request_meter.count_bytes_in_flight().0 < MIN_BODY_BYTES {
+                sleep(BODY_CHECK_INTERVAL).await;
+            }
+            has_received_body = true;
+            std::future::pending::<Infallible>().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = timeout(file_timeout, platform.read_object(location, None)) => result,
+            never = observe_bodies => match never {},
+        };
+        match result {
+            Ok(Err(error)) if error.is_retryable() && has_received_body && !is_last_try => {}
+            Ok(result) => return Ok(result?.body),
+            Err(_) => {}
         }
     }
     Err(CloudError::new(

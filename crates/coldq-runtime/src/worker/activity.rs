@@ -159,12 +159,9 @@ impl ActivityMonitor {
         let is_dividing = worker.is_dividing();
         progress.is_stalled &= !is_dividing;
         // A replacement has a low share while it looks for its committed tasks.
-        let may_have_slow_link = worker.generation == 0 && !progress.is_contended && congestion_margin.is_zero();
-        progress.is_fast = match self.cpu_percent {
-            Some(40..) => Some(true),
-            Some(..20) if !is_dividing && (progress.is_slow || may_have_slow_link) => Some(false),
-            _ => None,
-        };
+        let may_have_slow_link = worker.generation == 0 && congestion_margin.is_zero();
+        progress.is_fast =
+            classify_speed(self.cpu_percent, *progress, may_have_slow_link).filter(|&is_fast| is_fast || !is_dividing);
         let remaining_time = worker.predicted_end.lock().lock().map(|end| end - sample.time);
 
         let attempts = worker.running_attempts.list_attempts();
@@ -229,6 +226,28 @@ impl Worker {
             was_last_write_fast: self.was_last_heartbeat_fast.load(Ordering::Relaxed),
             unrecorded_unix_ms: self.query.call_log.get_unrecorded_callee_unix_ms(),
             calls: self.query.call_log.get_summary(),
+        }
+    }
+}
+
+/// Returns [`WorkerProgress::is_fast`] of a worker whose highest share of a core was `cpu_percent`.
+fn classify_speed(cpu_percent: Option<u8>, progress: WorkerProgress, may_have_slow_link: bool) -> Option<bool> {
+    match cpu_percent {
+        Some(40..) => Some(true),
+        Some(..20) if progress.is_slow || may_have_slow_link && !progress.is_contended => Some(false),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn worker_on_an_overloaded_machine_is_not_slow() {
+        for (is_contended, expected_speed) in [(false, Some(false)), (true, None)] {
+            let progress = WorkerProgress { is_contended, ..WorkerProgress::default() };
+            assert_eq!(classify_speed(Some(10), progress, true), expected_speed);
         }
     }
 }
