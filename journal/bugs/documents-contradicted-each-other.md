@@ -13,7 +13,7 @@
 | CN7 | A macro lasts for one text, or is shared | The SQL page names the exception |
 | CN8 | A table's order ignored `optimize` | It names it |
 | CN9 | Concurrent insertions all succeed, or time out | They never conflict, and retry until their timeout |
-| CN10 | A refresh never undoes `DELETE`, or a deleted day counts again | No contradiction remains: the rows of the same bytes stay deleted, and an [undetected redelivery](open-copies-and-small-epoch-times.md) is a new file and a listed bug |
+| CN10 | A refresh never undoes `DELETE`, or a deleted day counts again | No contradiction remains: the rows of the same bytes stay deleted, and an [undetected redelivery](redelivered-day-counted-twice.md) is a new file and a listed bug |
 | CN11 | Throttled requests repeat until the deadline, or for 120 s | [The code was fixed](throttled-table-reads-failed-the-query.md). The store client's 120 s are one round of that |
 | CN13 | Replace everything together, or share a catalog | Two releases can share it until the new one changes a table |
 | CN14 | Analysts could delete a saved result | [The template was fixed](analyst-replaces-saved-result.md) |

@@ -4,10 +4,15 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 
 | Note | Symptom | Test file |
 |---|---|---|
+| [Concurrent refreshes](insertion-fails-beside-added-column.md) | An `INSERT` fails beside two changes of its columns | `test_write_issues.py` |
+| [LIM16](large-views-never-refreshed.md) | A view's step with 200,000 partitions fails | the same, marked `slow` |
+| [HIS4](query-without-a-record.md) | A query without a record lacks its SQL in the history | `test_history_issues.py` |
+| [LIM1](sliding-quantiles-read-each-frame.md) | A sliding `mad` or `mode`, or a distinct aggregate with `EXCLUDE`, reads each frame | `test_resource_issues.py` |
+| [K12](lake-files-read-without-log.md) | Plainly named Iceberg files outside their table show deleted rows | `test_lake_issues.py` |
 | [ADM1](guesses-about-integer-times-removed-questions.md) | Times of day within 00:16:40 to 01:08:22 count as epoch times | `test_table_upkeep_issues.py` |
 | [Load dates](load-date-directory-hid-a-redelivery.md) | Without `--day-column`, `ds=` hides a redelivery | the same |
 | [FXI4](load-hour-beside-a-year-hides-a-redelivery.md) | After `--day-column date`, the next `hour=` of a day with deleted rows needs a decision | the same |
-| [SPD1](asof-chains-overflow-and-exhaust-memory.md) | A timestamp without statistics overflows in a row that an inner ASOF join drops | `test_asof_chain_issues.py` |
+| [SPD1, FXJ5](asof-chains-overflow-and-exhaust-memory.md) | A timestamp without statistics overflows in a row that an inner ASOF join drops | `test_asof_chain_issues.py` |
 | [LIM14](tied-ranks-run-in-one-task.md) | Some tied rows stay in one task | `test_band_and_rank_issues.py` |
 | [SQL4, SQL5](bands-list-pairs-or-exhaust-memory.md) | Some band aggregates list their pairs | the same |
 
@@ -27,6 +32,6 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 |---|---|
 | [Deletions on a disk without a free byte can wait](../store-full-disks.md#evidence-and-limits) | It was seen once in six runs, under overload. Its likely cause depends on how many pages a replica has not yet written |
 | Queued wide queries time out | It depends on the load |
-| [An `INSERT` fails beside two changes of its columns](insertion-fails-beside-added-column.md); [a query without a record lacks its SQL in the history](query-without-a-record.md); [a view's step with 200,000 partitions fails](large-views-never-refreshed.md); [a distinct aggregate with `EXCLUDE` is quadratic](sliding-quantiles-read-each-frame.md) | No test has been written |
+| [Dozens of scans of one directory are throttled](throttled-scans-keep-small-requests.md) | It depends on the load |
 
 A windowed `quantile_disc` orders intervals by length, unlike DuckDB's. That is intended, and `docs/sql.md` lists it.
