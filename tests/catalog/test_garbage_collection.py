@@ -386,6 +386,31 @@ def test_one_wrong_clock_in_the_store_does_not_end_a_backup_lease(installation, 
     assert not list_table_files(installation)
 
 
+def test_one_wrong_clock_in_the_store_deletes_no_files_of_a_running_write(installation, proxied_cloud):
+    def advance_date(request):
+        response = forward_request(request)
+        if response.status != 200 or not re.search("catalog%2Fdata|staged-copy", request.target):
+            return response
+        headers = [header for header in response.headers if header[0].lower() != "date"]
+        return replace(response, headers=[*headers, ("Date", formatdate(time.time() + 2 * 86_400, usegmt=True))])
+
+    paths = [f"catalog/data/{'0' * 32}/0/{'0' * 32}.parquet", f"results/coldq-staged-copy-{'0' * 32}/0.parquet"]
+    run_sql(installation, "CREATE VIEW v AS SELECT 1")
+    for path in paths:
+        write_object(installation, path, b"rows")
+    proxied_cloud.client_proxy.handler = advance_date
+    installation.run_command("gc")
+    assert list_paths(installation, "catalog/data/") + list_paths(installation, "results/coldq-staged") == paths
+
+
+def test_saved_result_cannot_become_a_table(installation):
+    query_id = installation.run_command("query", "--detach", LARGE_SQL).stdout.strip()
+    url = installation.run_command("result", query_id, "--urls").stdout.split()[0]
+    for table_url in (url, url.rpartition("/")[0] + "/"):
+        assert "is in a saved result" in installation.run_command("table", "add", "t", table_url, check=False).stderr
+    assert run_sql(installation, f"SELECT count(*) > 0 AS has_rows FROM '{url}'") == "has_rows\ntrue"
+
+
 def test_damaged_write_record_is_skipped(installation):
     run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n")
     [path] = [path for path in list_paths(installation, "catalog/data/") if path.endswith("write.json")]

@@ -43,6 +43,17 @@ def test_restart_keeps_the_endpoints_credentials_and_data(tmp_path):
         assert restarted_cloud.get_status()["store_cost_dollars"] > 0
 
 
+def test_start_that_cannot_write_its_secret_does_not_block_the_next(tmp_path):
+    with start_cloud(tmp_path, node_count=1):
+        pass
+    (tmp_path / "cluster-secret").unlink()
+    command = ["prlimit", "--fsize=4", "--core=0", get_binary_path(), "cloud", "up", "--directory", tmp_path]
+    assert subprocess.run([*command, "--nodes", "1"], env=build_environment({}), capture_output=True).returncode != 0
+
+    with start_cloud(tmp_path, node_count=1) as cloud:
+        assert cloud.run_query("SELECT 1 AS n").table.to_pylist() == [{"n": 1}]
+
+
 def test_aborted_upload_frees_its_space(tmp_path):
     with start_cloud(tmp_path) as cloud:
         client, location = cloud.create_client(), {"Bucket": "coldq", "Key": "aborted"}

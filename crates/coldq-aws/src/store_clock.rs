@@ -41,6 +41,11 @@ impl StoreClock {
         Duration::from_millis(self.get_unix_ms().saturating_sub(unix_ms))
     }
 
+    /// Returns true if the store's time `unix_ms` is at least `age` ago, unless the local clock contradicts that.
+    pub fn has_reached_age(&self, unix_ms: u64, age: Duration) -> bool {
+        self.get_time_since(unix_ms) >= age && is_age_plausible(age, unix_ms, convert_to_unix_ms(SystemTime::now()))
+    }
+
     /// `local_unix_ms` lasts from the sending of the request to the arrival of the response.
     pub fn record_date(&self, date_unix_ms: u64, local_unix_ms: RangeInclusive<u64>) {
         let min_offset_ms = date_unix_ms as i64 - *local_unix_ms.end() as i64;

@@ -393,6 +393,9 @@ pub enum CatalogError {
     #[error("table URL `{url}` contains coldq's own objects under `{catalog}`; name the directory of the table")]
     TableContainsCatalog { url: ObjectLocation, catalog: ObjectLocation },
 
+    #[error("table URL `{0}` is in a saved result, which `gc` may delete; copy its rows with `CREATE TABLE ... AS`")]
+    TableIsResult(ObjectLocation),
+
     #[error("table name `{0}` is empty or is given twice")]
     InvalidTableName(String),
 

@@ -5,7 +5,6 @@
 
 use std::fmt;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use hmac::{Hmac, KeyInit, Mac};
@@ -112,11 +111,13 @@ impl ClusterSecret {
     /// Reads a secret file, first creating it with a random secret and mode 0600 if it does not exist.
     pub fn read_or_create_file(path: &Path) -> Result<Self, SecretError> {
         let create_file = || {
-            let mut file = std::fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
             file.write_all(format!("{}\n", hex::encode(rand::random::<[u8; 32]>())).as_bytes())?;
-            file.sync_all()
+            file.as_file().sync_all()?;
+            file.persist_noclobber(path).map(drop).map_err(std::io::Error::from)
         };
-        match create_file() {
+        // An existing secret is readable on a full disk.
+        match if path.exists() { Ok(()) } else { create_file() } {
             Err(cause) if cause.kind() != std::io::ErrorKind::AlreadyExists => {
                 Err(SecretError::Io { path: path.to_owned(), cause })
             }

@@ -48,7 +48,12 @@ pub enum TableSelection {
 impl TableSelection {
     fn list_sources(&self, catalog: &Catalog, version: &DatasetVersion) -> Result<Vec<TableSource>> {
         let (names, snapshot_id, choices) = match self {
-            Self::Sources(sources) => return validate_sources(catalog, sources).map(|()| sources.clone()),
+            Self::Sources(sources) => {
+                if let Some(source) = sources.iter().find(|source| catalog.is_in_result(&source.url.join(""))) {
+                    return Err(CatalogError::TableIsResult(source.url.clone()));
+                }
+                return validate_sources(catalog, sources).map(|()| sources.clone());
+            }
             Self::Refresh { names, snapshot_id, choices } => (names, *snapshot_id, choices),
         };
         for name in names {

@@ -94,7 +94,7 @@ struct Listing {
 
 impl Catalog {
     /// Returns true if `location` is in the directory of a query's result, which is beside the catalog's.
-    fn is_in_result(&self, location: &ObjectLocation) -> bool {
+    pub(super) fn is_in_result(&self, location: &ObjectLocation) -> bool {
         self.iterate_managed_roots().any(|root| {
             let path = location.key.strip_prefix(root.key.strip_suffix("catalog/").unwrap_or_default());
             let directory = path.and_then(|path| path.strip_prefix("results/")?.split_once('/'));

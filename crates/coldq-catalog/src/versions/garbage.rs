@@ -99,7 +99,7 @@ impl Catalog {
                 }
                 record => record?.unwrap_or_default().file_urls,
             };
-            let is_old = files.iter().all(|file| clock.get_time_since(file.modified_unix_ms) >= ABANDONED_WRITE_AGE);
+            let is_old = files.iter().all(|file| clock.has_reached_age(file.modified_unix_ms, ABANDONED_WRITE_AGE));
             let is_omitted = |file: &mut ObjectSummary| !urls.is_empty() && !urls.contains(&self.format_url(file));
             candidates.omitted_files.extend(files.extract_if(.., is_omitted));
             if is_old && !files.is_empty() {

@@ -53,7 +53,7 @@ impl Connection {
 
     async fn list_old_objects(&self, prefix: &ObjectLocation, min_age: Duration) -> Result<Vec<ObjectSummary>> {
         let mut objects = self.cloud.store.list_objects(prefix).await?;
-        objects.retain(|object| self.cloud.store_clock.get_time_since(object.modified_unix_ms) >= min_age);
+        objects.retain(|object| self.cloud.store_clock.has_reached_age(object.modified_unix_ms, min_age));
         Ok(objects)
     }
 

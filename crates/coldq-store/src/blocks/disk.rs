@@ -103,16 +103,22 @@ impl BlockDisk {
         self.get_founding_marker_path(group).try_exists()
     }
 
+    /// Returns the files whose index is unknown, because the marker is the empty one of an earlier release.
+    pub fn list_unattributed_blocks(&self, group: GroupIndex) -> io::Result<Vec<BlockId>> {
+        let is_empty = fs::metadata(self.get_founding_marker_path(group)).is_ok_and(|marker| marker.len() == 0);
+        Ok(if is_empty { Vec::from_iter(self.list_blocks(group)?) } else { Vec::new() })
+    }
+
     /// Notes that `group` works with `index_id`. Returns the last epoch of the files that this disk had when that index
-    /// replaced another, or 0. The first index that it meets is taken to own its files.
-    pub fn record_index(&self, group: GroupIndex, index_id: &str) -> io::Result<u32> {
+    /// replaced another, or 0. The first index that it meets owns its files, unless it `may_be_foreign`.
+    pub fn record_index(&self, group: GroupIndex, index_id: &str, may_be_foreign: bool) -> io::Result<u32> {
         let path = self.get_founding_marker_path(group);
         let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
         let epoch = match serde_json::from_slice::<(String, u32)>(&bytes) {
             Ok((recorded_id, epoch)) if recorded_id == index_id => return Ok(epoch),
             // The marker is new, damaged, or the empty one of an earlier build.
-            Err(_) => 0,
-            Ok(_) => {
+            Err(_) if !may_be_foreign => 0,
+            _ => {
                 tracing::warn!(
                     "index group {group} may be another cloud's, so the earlier blocks that it lacks are kept"
                 );

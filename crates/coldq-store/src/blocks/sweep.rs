@@ -80,8 +80,8 @@ impl BlockNode {
         let generation = self.index.get_connection_generation();
         let FileOwners { owners, closed_epochs, index_id } =
             self.index.run_query(group, None, Query::LocateFiles(ids.to_vec())).await?;
-        let disk = self.disk.clone();
-        let last_foreign_epoch = run_blocking(move || disk.record_index(group, &index_id)).await?;
+        let (disk, may_be_foreign) = (self.disk.clone(), self.check_is_index_unrelated(group).await?);
+        let last_foreign_epoch = run_blocking(move || disk.record_index(group, &index_id, may_be_foreign)).await?;
         let is_closed = |epoch: u32| epoch > last_foreign_epoch && closed_epochs.contains(&epoch);
         let is_garbage = async |(id, owner): (&BlockId, FileOwner)| match owner {
             FileOwner::Unknown => Ok(uploads == Uploads::Ended || is_closed(id.epoch)),
@@ -101,6 +101,19 @@ impl BlockNode {
         self.counters.blocks.lock().swept_block_count += garbage.len() as u64;
         self.delete_local_blocks(garbage).await?;
         Ok(kept_files)
+    }
+
+    /// Returns true if the disk has files whose index it has not recorded, and the present index knows none of them.
+    async fn check_is_index_unrelated(&self, group: GroupIndex) -> StoreResult<bool> {
+        let disk = self.disk.clone();
+        let ids = run_blocking(move || disk.list_unattributed_blocks(group)).await?;
+        for ids in ids.chunks(MAX_BATCH_FILE_COUNT) {
+            let FileOwners { owners, .. } = self.index.run_query(group, None, Query::LocateFiles(ids.to_vec())).await?;
+            if owners.iter().any(|owner| !matches!(owner, FileOwner::Unknown)) {
+                return Ok(false);
+            }
+        }
+        Ok(!ids.is_empty())
     }
 
     /// Returns false if this node has become one of the holders at `positions`.

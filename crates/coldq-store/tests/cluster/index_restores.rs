@@ -126,6 +126,29 @@ async fn index_of_another_cloud_sweeps_none_of_this_clouds_blocks() -> Result<()
 }
 
 #[tokio::test]
+async fn index_of_another_cloud_sweeps_no_blocks_of_a_disk_with_the_previous_releases_markers() -> Result<()> {
+    let create_options = || ClusterOptions { store_count: 1, arguments: SHORT_TIMERS, ..Default::default() };
+    let (foreign_backup, own_backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    copy_index(&mut Cluster::start(create_options()).await?, foreign_backup.path(), "", false)?;
+    let mut cluster = Cluster::start(create_options()).await?;
+    write_samples(&cluster, 0, "samples").await?;
+    cluster.kill_node(Node::Store(0))?;
+    let marker_directory = cluster.get_data_directory(Node::Store(0)).join("founded-groups");
+    (0..3).try_for_each(|group| fs::write(marker_directory.join(group.to_string()), ""))?;
+    copy_index(&mut cluster, own_backup.path(), "", false)?;
+
+    copy_index(&mut cluster, foreign_backup.path(), "", true)?;
+    cluster.start_node(Node::Store(0))?;
+    cluster.wait_until_healthy().await?;
+    // Several epochs end, and each is followed by a sweep.
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    copy_index(&mut cluster, own_backup.path(), "", true)?;
+    cluster.wait_until_healthy().await?;
+
+    verify_samples(&cluster, 0, "samples").await
+}
+
+#[tokio::test]
 async fn sweeps_continue_after_a_founding_marker_is_damaged() -> Result<()> {
     let cluster =
         Cluster::start(ClusterOptions { store_count: 1, arguments: SHORT_TIMERS, ..Default::default() }).await?;
