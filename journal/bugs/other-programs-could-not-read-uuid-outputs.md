@@ -8,4 +8,5 @@
 - Failed: one mark for a whole plan that merges any text. It turned the other UUID columns of an Arrow output into text too.
 - Rejected without a trial: making such a column `UuidOrText`. `CREATE TABLE AS` from a temporary table would then store text where it stores UUIDs now.
 - Cost: the result's Parquet files then have text for all UUID columns, as in 75d8752. A materialized view or a recursive query can lose the mark, and then still changes the type at the first other text.
+- Not changed: pandas cannot read a list of UUIDs from a Parquet output either. It fails likewise on DuckDB's file, and text would lose the type for all other readers.
 - Tests: the last ones of `tests/client/test_substituted_outputs.py`.
