@@ -142,7 +142,7 @@ def check_read(history: LakeHistory, command: Command, is_by_url: bool) -> Itera
 
 
 def is_pattern_refusal(command: Command) -> bool:
-    return HINTLESS_FORMAT_NAME in command.arguments[1] and "only its catalog knows" in command.stderr
+    return HINTLESS_FORMAT_NAME in command.stderr and "only its catalog knows" in command.stderr
 
 
 def check_reads(record: Record) -> Iterator[str]:
