@@ -24,3 +24,8 @@ Analysts' answers were compared with those of the first run without faults, not 
   No fix is planned. Holding them back would fail them too.
 - **WAV1.** In waves, the distinct count's second stage had no backup, and its longest task took 54 s against a mean of 7. Without waves it had 46 backups, and its longest task took 21 s.
   [Its first stage had used all permits for helpers.](bugs/waves-waited-for-slow-workers.md)
+
+## Did the fixes cost speed?
+
+**Question.** The queue, the accounting and the division in waves changed after the main number was measured. Did the held-out queries get slower, and does a shuffle in waves now end in time?
+One machine has no slow neighbor and no wide last wave, and the simulation has twice preferred a policy that real machines do not. So this needs the 240 machines of [that measurement](where-time-goes.md).

@@ -164,7 +164,7 @@ pub enum CatalogError {
         removed_keys: Vec<String>,
         day_columns: Option<Vec<String>>,
         /// The columns that separate no files, because they may have the time of a delivery.
-        delivery_columns: Vec<String>,
+        delivery_columns: Box<[String]>,
     },
 
     #[error(
