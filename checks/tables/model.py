@@ -100,7 +100,7 @@ class Table:
     price_type: str | None = None
     drops_missing_files: bool = False
     is_copied: bool = False
-    """True from a copy of the catalog until the next listing. It suspends `drops_missing_files`."""
+    """True from a copy of the catalog until the next listing. It suspends `drops_missing_files`, among others."""
     is_sorted_by_time: bool = False
     """True if the stored order surely has `ts`."""
 
@@ -329,8 +329,14 @@ def predict_refresh_with_moves(
     drops_missing_files = options.drops_missing_files
     if drops_missing_files is None:
         drops_missing_files = table.drops_missing_files and not table.is_copied
+    checks_copy = table.is_copied and options.drops_missing_files is False
+    old_keys, unconfirmed_keys = {file.key for file in old_files}, {file.key for file in unconfirmed_files}
+    kept_files = [file for file in files if file.key in old_keys]
+    later_files = [file for file in unconfirmed_files if file.key not in old_keys and checks_copy]
     if (
-        ({file.key for file in invalid_sources} - kept_keys and not drops_missing_files)
+        (checks_copy and any(file.rows and file.key in unconfirmed_keys for file in invalid_sources))
+        or has_overlapping_pair(later_files, [file for file in kept_files if not table.lacks_rows(file)])
+        or ({file.key for file in invalid_sources} - kept_keys and not drops_missing_files)
         or (
             {file.key for file in removed_files} & {file.key for file in ignored_files}
             and not options.drops_missing_files
@@ -402,6 +408,7 @@ def predict_refresh_with_moves(
 
     if (
         not base_files
+        or may_overlap(table, later_files, map(table.widen_base_file, kept_files))
         or may_repeat_rows(unconfirmed_files, table.remembered_files)
         or may_repeat_rows(returned_files, retired_sources | table.promoted_sources)
         or any(may_need_decision(file) for file in skipped_files if not table.is_surely_promoted(file))
@@ -482,11 +489,12 @@ def store_order(outcome: Outcome, order: Order, has_fault: bool) -> Outcome:
 
 
 def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> set[Outcome]:
-    """Without `days`, it takes the parts with a missing or archived source."""
+    """Without `days`, it takes the parts with a missing or archived source, and in a copy with an overwritten one."""
     readable_keys = {file.key for file in listing.files - listing.archived_files}
     outcomes = set()
     if days is None:
         parts = {part for part in table.parts if {file.key for file in part.sources} - {None} - readable_keys}
+        parts |= {part for part in table.parts if table.is_copied and select_listed_files(part.sources) - listing.files}
     else:
         parts = {part for part in table.parts if part.may_have_days(days)}
         unsorted_files = [file for file in table.list_scanned_user_files() if has_overlap(days, list_days([file]))]
@@ -634,6 +642,8 @@ def predict_restore(table: Table, listing: Listing, source_listing: Listing, ear
             ambiguous_parts.append(part)
     outcomes = set()
     for kept_parts in map(replaced_parts.union, list_subsets(ambiguous_parts)):
-        restored = replace(earlier, drops_missing_files=earlier.drops_missing_files and not kept_parts)
-        outcomes.add(Outcome(promote_parts(restored, parts - kept_parts), True))
+        restored = promote_parts(earlier, parts - kept_parts)
+        ends_promotion = restored.base_files & (table.promoted_sources - table.base_files)
+        drops_missing_files = earlier.drops_missing_files and not kept_parts and not ends_promotion
+        outcomes.add(Outcome(replace(restored, drops_missing_files=drops_missing_files), True))
     return outcomes

@@ -144,6 +144,19 @@ def test_later_day_needs_no_decision_after_one_small_epoch_time(cloud):
     assert table.add_files(check=False).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refresh follows the deletion of an unsorted file")
+def test_restore_to_before_the_sorting_keeps_a_promoted_day(cloud):
+    table = Table(cloud)
+    for day in (1, 2):
+        table.put_file(f"day={day}/a.parquet", id=[day])
+    number = int(table.add_files().stdout)
+    table.optimize_files()
+    table.promote_parts("--partition", "day=1")
+    table.cloud.run_command("table", "restore", "t", "--dataset-version", number)
+    table.delete_file("day=1/a.parquet")
+    assert table.add_files(check=False).returncode == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a DELETE's own reads are checked only in its catalog")
 def test_deletion_checks_the_input_of_an_inlined_definition_in_another_catalog(catalogs):  # noqa: F811
     check_deletion_beside_write(catalogs, separator="", changes_input=True)

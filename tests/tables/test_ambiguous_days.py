@@ -111,6 +111,25 @@ def test_range_that_was_not_remembered_is_read_from_the_promoted_files(table):
     assert read_ids(table) == [1, 1, 2, 2]
 
 
+@pytest.mark.parametrize(("is_promoted", "deleted_count"), [(False, 1), (False, 2), (True, 1)])
+def test_range_that_was_not_remembered_is_found_after_a_deletion(table, is_promoted, deleted_count):
+    """The previous release likewise remembered no range of a `BIGINT` `ts`."""
+    put_delivery(table, "a", 6, seconds=[EPOCH_TIME] * 2)
+    table.put_file("other", id=[7], seconds=[EPOCH_TIME - DAY_SECONDS], load_date=[date(2026, 1, 5)])
+    table.add_files()
+    for sort_column in ("id", "seconds") if is_promoted else ():
+        table.optimize_files("--partition-by", "load_date", "--sort-by", sort_column)
+        table.promote_parts("--all")
+        table.delete_file("a")
+    table.run_sql(f"DELETE FROM t WHERE id <= {deleted_count}")
+    if not is_promoted:
+        table.optimize_files("--partition-by", "load_date", "--sort-by", "seconds")
+    put_delivery(table, "next", 6, seconds=[EPOCH_TIME + DAY_SECONDS] * 2)
+    table.refresh_files("--day-column", "seconds")
+    put_delivery(table, "again", 8, seconds=[EPOCH_TIME] * 2)
+    table.assert_refresh_fails("again` may repeat rows")
+
+
 def test_order_that_ends_in_an_expiry_does_not_make_it_the_day(table):
     put_contracts(table, "ab", ts=TIMES[:1])
     table.add_files()

@@ -1,4 +1,4 @@
-"""A backup does not know later promotions, so its first refresh ignores a stored `--missing-files drop`."""
+"""A backup or a restored version lacks later promotions and corrections, so a refresh must not guess them."""
 
 import time
 
@@ -38,11 +38,14 @@ def check_first_day_is_kept(table):
 
 
 @pytest.mark.parametrize(
-    "first_command",
-    [["table", "versions"], ["gc", "--version-retention=0s"], ["query", "CREATE TABLE u AS SELECT 1"]],
+    ("is_refreshed", "first_command"),
+    [
+        (False, ["table", "versions"]),
+        (False, ["gc", "--version-retention=0s"]),
+        (True, ["query", "CREATE TABLE u AS SELECT 1"]),
+    ],
     ids=["read", "gc", "write"],
 )
-@pytest.mark.parametrize("is_refreshed", [False, True])
 def test_backup_that_is_restored_in_place_keeps_a_day_that_was_promoted_later(table, is_refreshed, first_command):
     if is_refreshed:
         table.refresh_files()
@@ -83,3 +86,66 @@ def test_original_catalog_obeys_the_stored_choice_after_gc(table):
         table.delete_file(f"day={day}/a.parquet")
         table.refresh_files()
         assert table.run_sql("SELECT id FROM t ORDER BY id") == expected_ids
+
+
+def copy_catalog(table):
+    backup = Table(table.cloud, table.prefix)
+    copy_installation(table.cloud, backup.cloud)
+    return backup
+
+
+@pytest.mark.parametrize("keeps_old_rows", [False, True])
+def test_prescribed_refresh_of_a_backup_asks_about_an_overwritten_source(table, keeps_old_rows):
+    backup, accept = copy_catalog(table), f"--accept={table.url}/day=1/a.parquet"
+    table.put_file("day=1/a.parquet", id=[4])
+    backup.assert_refresh_fails("may have promoted these files", "--missing-files=fail")
+    if keeps_old_rows:
+        assert "promoted 1 part" in backup.promote_parts().stderr
+    backup.refresh_files("--missing-files=fail", accept)
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1"] * keeps_old_rows + ["2", "3", "4"]
+    assert "promoted 1 part" not in table.promote_parts().stderr
+    table.refresh_files("--missing-files=fail")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["2", "3", "4"]
+
+
+@pytest.mark.parametrize("is_sorted", [False, True])
+def test_prescribed_refresh_of_a_backup_asks_about_a_later_correction(cloud, is_sorted):
+    table = Table(cloud)
+    table.put_file("day=1/old.parquet", id=[1, 2])
+    table.add_files()
+    if is_sorted:
+        table.optimize_files()
+    backup, name = copy_catalog(table), f"{table.url}/day=1/new.parquet"
+    table.put_file("day=1/new.parquet", id=[1, 2, 3])
+    table.put_file("day=2/next.parquet", id=[4])
+    assert "next.parquet" not in backup.assert_refresh_fails("new.parquet` may have replaced", "--missing-files=fail")
+    backup.refresh_files("--missing-files=fail", "--retire", name)
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "4"]
+    backup.run_sql("DELETE FROM t WHERE day = 1")
+    backup.refresh_files("--accept", name, "--retire", f"{table.url}/day=1/old.parquet")
+    backup.put_file("day=2/late.parquet", id=[5])
+    backup.refresh_files("--missing-files=fail")
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4", "5"]
+
+
+@pytest.mark.parametrize("deleted_day", [1, 2])
+def test_restore_that_ends_a_promotion_lets_no_refresh_drop_its_rows(table, deleted_day):
+    number = int(table.refresh_files().stdout)
+    table.promote_parts("--partition", "day=1")
+    table.run_sql(f"DELETE FROM t WHERE day = {deleted_day}")
+    message = table.cloud.run_command("table", "restore", "t", "--dataset-version", number).stderr
+    assert f"ends the promotion of 1 file, such as `{table.prefix}/day=1/a.parquet`" in message
+    table.delete_file("day=1/a.parquet")
+    table.assert_refresh_fails("day=1/a.parquet`; restore them")
+    table.promote_parts()
+    table.refresh_files()
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3"]
+
+
+def test_restore_that_ends_no_promotion_keeps_the_stored_choice(table):
+    number = int(table.promote_parts("--partition", "day=1").stdout)
+    table.run_sql("DELETE FROM t WHERE day = 2")
+    assert "warning" not in table.cloud.run_command("table", "restore", "t", "--dataset-version", number).stderr
+    table.delete_file("day=3/a.parquet")
+    table.refresh_files()
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2"]

@@ -115,6 +115,23 @@ pub enum CatalogError {
     SourcesMissing { missing_keys: Vec<String>, related_keys: Vec<String> },
 
     #[error(
+        "the catalog is a copy, and its original may have promoted these files before they were overwritten: {}; keep \
+         their old rows with `coldq table promote`, or replace those with `--accept KEY`. A KEY that ends in `/` names a \
+         directory",
+        format_all_keys(.0)
+    )]
+    SourcesOverwrittenAfterCopy(Vec<String>),
+
+    #[error(
+        "the catalog is a copy, and in its original the new files {} may have replaced rows of {}; add further rows with \
+         `--accept KEY`, and skip each correction with `--retire KEY` until you have run its DELETE again. A KEY that ends \
+         in `/` names a directory's new files",
+        format_all_keys(added_keys),
+        format_keys(overlapped_keys)
+    )]
+    FilesOverlapAfterCopy { added_keys: Vec<String>, overlapped_keys: Vec<String> },
+
+    #[error(
         "a changed file or column invalidates a part of `table optimize`, but these of its sources are archived: {}; \
          restore them, or keep the part's rows as they are with `coldq table promote`",
         format_keys(.0)

@@ -98,6 +98,13 @@ fn print_orphaned_parts(restoration: &Restoration) {
             format_day_hint(restoration.day_columns.as_deref())
         ));
     }
+    if let Some(key) = restoration.unpromoted_keys.first() {
+        let files = format_count(restoration.unpromoted_keys.len() as u64, "file");
+        print_message(&format!(
+            "warning: the restore ends the promotion of {files}, such as `{key}`; do not delete, overwrite or archive \
+             those before you run `coldq table promote` again"
+        ));
+    }
     if restoration.has_withdrawn_choice {
         print_message("warning: the table no longer stores `--missing-files drop`; `coldq table add` stores it again");
     }

@@ -49,6 +49,52 @@ impl Catalog {
         Ok(FileStatistics { columns, containers, indices, day_column: None })
     }
 
+    /// Describes the scan list of `record` in the columns that have a remembered range.
+    pub(super) async fn load_compared_ranges(
+        &self,
+        record: &TableRecord,
+        order: &TableOrder,
+        day_column: Option<&str>,
+    ) -> Result<FileStatistics> {
+        let indices =
+            record.columns.iter().positions(|column| column.has_remembered_range(order, day_column)).collect_vec();
+        Ok(self.load_files(record, &indices).await?.index_statistics())
+    }
+
+    /// Adds those of `missing_ranges`, the result of [`TableState::list_unknown_ranges`], whose files are all among `objects`.
+    pub(super) async fn read_remembered_ranges(
+        &self,
+        bucket: &str,
+        objects: &[ObjectSummary],
+        state: &mut TableState,
+        missing_ranges: Vec<(usize, TableColumn)>,
+    ) -> Result<()> {
+        if missing_ranges.is_empty() {
+            return Ok(());
+        }
+        let readable_objects = objects.iter().filter(|object| object.storage_class != StorageClass::Archived);
+        let objects: HashMap<_, _> = readable_objects.map(|object| ((&object.key, &object.etag), object)).collect();
+        let mut readable_ranges = Vec::new();
+        for (index, column) in missing_ranges {
+            let files = state.remembered_files[index].files.iter();
+            let files: Option<Vec<_>> = files.map(|file| objects.get(&(&file.key, &file.etag)).copied()).collect();
+            readable_ranges.extend(files.map(|files| (index, column, files)));
+        }
+        let columns = readable_ranges.iter().map(|(_, column, _)| column).unique_by(|column| &column.name);
+        let files = readable_ranges.iter().flat_map(|(.., files)| files).copied().unique_by(|object| &object.key);
+        let (files, columns) = (files.collect_vec(), columns.cloned().collect_vec());
+        let statistics = self.read_statistics(bucket, files, columns).await?;
+        for (index, column, files) in readable_ranges {
+            let keys = files.iter().map(|object| object.key.as_str());
+            let keys = keys.filter(|&key| statistics.indices.contains_key(key)).collect_vec();
+            if !keys.is_empty() {
+                let ranges = statistics.compute_column_ranges(keys.into_iter(), |other| other.name == column.name)?;
+                state.remembered_files[index].ranges.extend(ranges);
+            }
+        }
+        Ok(())
+    }
+
     /// Loads what `decisions` needs. `record` has the scan list of `next`, and `order` is the table's.
     pub(super) async fn load_refresh_statistics(
         &self,
@@ -60,9 +106,7 @@ impl Catalog {
     ) -> Result<RefreshStatistics> {
         let load_scan_list = async |record: Option<&TableRecord>| {
             let Some(record) = record else { return Ok(FileStatistics::default()) };
-            let indices =
-                record.columns.iter().positions(|column| column.has_remembered_range(order, day_column)).collect_vec();
-            Ok(self.load_files(record, &indices).await?.index_statistics())
+            self.load_compared_ranges(record, order, day_column).await
         };
         let columns =
             record.columns.iter().filter(|column| column.has_remembered_range(order, day_column)).cloned().collect();

@@ -141,6 +141,8 @@ impl Catalog {
         let last_promotion = Mutex::new(Promotion::default());
         let edit_version = async |mut version: DatasetVersion| {
             let version_number = version.number;
+            let takes_overwritten_sources =
+                matches!(selection, PartSelection::UnreadableSources) && self.is_table_copied(&version, name).await?;
             let record = find_table_mut(&mut version, name)?;
             record.check_is_writable()?;
             *record = Arc::new(self.convert_table(record).await?.into_owned());
@@ -150,7 +152,11 @@ impl Catalog {
             let (objects, files) =
                 futures::try_join!(self.list_table_objects(record, &state), self.load_files(record, &column_indices))?;
             let statistics = files.index_statistics();
-            let part_indices = state.select_parts(selection, &objects, &statistics)?;
+            let mut part_indices = state.select_parts(selection, &objects, &statistics)?;
+            if takes_overwritten_sources {
+                part_indices.extend(state.find_overwritten_parts(&objects));
+                part_indices = part_indices.into_iter().sorted().dedup().collect();
+            }
             let related_keys = state.check_promotion(&record.url, &part_indices, &objects)?;
             self.check_unseen_files(record, &state, selection, &part_indices, &objects).await?;
             self.check_deliveries(record, &state, &part_indices, &objects, accepted_names).await?;

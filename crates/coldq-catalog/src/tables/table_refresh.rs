@@ -212,6 +212,18 @@ impl TableRefresh {
                 settings.day_column.as_deref(),
             )
             .await?;
+        if plan.decisions.needs_next_statistics(&next) {
+            let (day_column, scan_list) = (settings.day_column.as_deref(), &statistics.next_scan_list);
+            let missing_ranges = next.list_unknown_ranges(&order, day_column, scan_list)?;
+            catalog.read_remembered_ranges(&url.bucket, objects, &mut next, missing_ranges).await?;
+        }
+        if choices.missing_files == Some(MissingFiles::Fail)
+            && snapshot.is_none()
+            && catalog.is_table_copied(base, name).await?
+        {
+            let statistics = catalog.load_compared_ranges(&record, &order, settings.day_column.as_deref()).await?;
+            plan.decisions.check_copied_table(&state, &next, &settings, &statistics)?;
+        }
         plan.decisions.check_decisions(&state, &mut next, &settings, &statistics)?;
 
         settings.untyped_columns = if listing.candidates.is_some() { next.list_untyped_columns()? } else { Vec::new() };

@@ -1,7 +1,6 @@
-//! Decides whether a table's stored `--missing-files drop` applies.
+//! Recognizes a copy of a catalog, such as a restored backup, until a table's first listing in it.
 //!
-//! That choice says that a missing source was withdrawn, which holds only while the catalog knows every promotion. A
-//! backup does not. So the choice is suspended from a copy of the catalog until the table's next listing.
+//! The original may have promoted or replaced rows since. So a missing, overwritten or new file has another reading there.
 
 use crate::{Catalog, DatasetVersion, Result};
 
@@ -9,12 +8,18 @@ use crate::{Catalog, DatasetVersion, Result};
 const FIRST_COMPARED_NUMBER: u64 = 2;
 
 impl Catalog {
+    /// Returns true if table `name` exists in `version`, and the catalog was copied after its last listing.
+    pub(crate) async fn is_table_copied(&self, version: &DatasetVersion, name: &str) -> Result<bool> {
+        let listing_number = version.get_listing_number(name);
+        Ok(version.find_table(name).is_some()
+            && (version.last_copied_number >= listing_number.max(1)
+                || self.is_stored_after(listing_number.max(FIRST_COMPARED_NUMBER)).await?))
+    }
+
     /// Returns true if a refresh of table `name` in `version` obeys a stored `--missing-files drop`.
     pub(crate) async fn drops_missing_files(&self, version: &DatasetVersion, name: &str) -> Result<bool> {
-        let listing_number = version.get_listing_number(name);
         Ok(version.find_table(name).is_some_and(|table| table.settings.drops_missing_files)
-            && (version.last_copied_number == 0 || listing_number > version.last_copied_number)
-            && !self.is_stored_after(listing_number.max(FIRST_COMPARED_NUMBER)).await?)
+            && !self.is_table_copied(version, name).await?)
     }
 
     /// Returns true if the catalog was stored after the commit of version `number`, as a restored backup is. Only a copy

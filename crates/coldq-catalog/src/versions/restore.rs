@@ -27,7 +27,9 @@ pub struct Restoration {
     pub related_keys: Vec<String>,
     /// The columns that may have the day of a file, unless exactly one does.
     pub day_columns: Option<Vec<String>>,
-    /// True if the table no longer stores `--missing-files drop`, because of `undecided_keys`.
+    /// The files that a promotion had retired, and that the table needs again.
+    pub unpromoted_keys: Vec<String>,
+    /// True if the table no longer stores `--missing-files drop`, because of `undecided_keys` or `unpromoted_keys`.
     pub has_withdrawn_choice: bool,
 }
 
@@ -74,6 +76,14 @@ impl Catalog {
         Ok(Arc::new(record))
     }
 
+    /// Returns the keys of the base files of `table` that a promotion has retired in `current`.
+    async fn list_unpromoted_keys(&self, table: &TableRecord, current: &Arc<TableRecord>) -> Result<Vec<String>> {
+        let current = self.convert_table(current).await?;
+        let current_state = self.load_files(&current, &[]).await?.load_state().await?;
+        let state = self.load_files(table, &[]).await?.load_state().await?;
+        Ok(state.list_later_promoted_keys(&current_state))
+    }
+
     /// Returns the record that restores `table`. `current` is the table in the latest version.
     async fn prepare_table(
         &self,
@@ -89,7 +99,22 @@ impl Catalog {
         if let Some(current) = current.filter(|current| current.url == table.url) {
             table.settings.day_column = current.settings.day_column.clone().or(table.settings.day_column);
         }
-        self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current).await
+        let (mut table, mut restoration) =
+            self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current).await?;
+        if let Some(current) = current.filter(|current| !current.settings.state_names.is_empty()) {
+            restoration.unpromoted_keys = match self.list_unpromoted_keys(&table, current).await {
+                // A restore also repairs a table whose latest state is damaged.
+                Err(CatalogError::CorruptRecord(_)) => Vec::new(),
+                Err(CatalogError::Store(error)) if error.kind == CloudErrorKind::NotFound => Vec::new(),
+                keys => keys?,
+            };
+        }
+        if !restoration.unpromoted_keys.is_empty() {
+            // The promotion has allowed the user to delete those files.
+            restoration.has_withdrawn_choice |=
+                std::mem::take(&mut Arc::make_mut(&mut table).settings.drops_missing_files);
+        }
+        Ok((table, restoration))
     }
 
     /// Commits a version in which table `name` has the rows that it had in version `number`. It writes no data.

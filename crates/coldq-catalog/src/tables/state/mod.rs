@@ -11,6 +11,7 @@
 //!    names it.
 
 mod column_inference;
+mod copied_tables;
 mod day_columns;
 mod decisions;
 mod deletion;

@@ -185,7 +185,7 @@ impl FileStatistics {
         self.compute_column_ranges(keys, |column| column.has_remembered_range(order, self.day_column.as_deref()))
     }
 
-    pub(super) fn compute_column_ranges<'a>(
+    pub fn compute_column_ranges<'a>(
         &self,
         keys: impl Iterator<Item = &'a str>,
         is_selected: impl Fn(&TableColumn) -> bool,

@@ -130,6 +130,17 @@ impl TableState {
         Ok(self.parts.iter().positions(|part| iterate_keys(&part.files).any(|key| keys.contains(key))).collect())
     }
 
+    /// Returns the keys of the base files that a promotion has retired in `later`.
+    pub(crate) fn list_later_promoted_keys(&self, later: &Self) -> Vec<String> {
+        // A part without columns only describes the files that a `DELETE` has retired.
+        let parts = later.promoted_parts.iter().filter(|part| !part.columns.is_empty());
+        let mut versions: HashSet<_> =
+            parts.flat_map(|part| &part.sources).map(|indexed| indexed.file.get_version()).collect();
+        later.iterate_listed_files().for_each(|file| _ = versions.remove(&file.get_version()));
+        let files = self.iterate_listed_files().filter(|file| versions.contains(&file.get_version()));
+        files.map(|file| file.key.clone()).collect()
+    }
+
     /// `statistics` describes the scan list, with the columns of [`Self::list_promotion_columns`].
     pub(crate) fn promote_parts(&mut self, part_indices: &[usize], statistics: &FileStatistics) -> Result<()> {
         let parts = part_indices.iter().map(|&index| self.parts[index].clone()).collect();

@@ -7,10 +7,10 @@ use arrow::util::display::array_value_to_string;
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::day_columns::DayColumns;
+use super::day_columns::{DayColumns, is_date_or_timestamp};
 use super::overlap::{ColumnRange, find_range};
 use super::{FileStatistics, TableState, index_by_key, iterate_keys};
-use crate::{DataFile, FileLayout, IndexedFile, Result, TableColumn};
+use crate::{DataFile, FileLayout, IndexedFile, Result, TableColumn, TableOrder};
 
 /// Files of one part or partition that one command retired or deleted rows of, or files that it retired by name. A table
 /// has these groups in the order of those commands.
@@ -93,13 +93,14 @@ impl TableState {
         }
     }
 
-    /// Returns the sources of the promoted parts that provably have lost no row.
-    fn list_intact_sources(&self) -> HashSet<FileVersion<'_>> {
+    /// Returns the sources of the promoted parts that provably have lost no row. With `ignores_bitmaps`, a row counts as
+    /// long as a promoted file stores it.
+    fn list_intact_sources(&self, ignores_bitmaps: bool) -> HashSet<FileVersion<'_>> {
         let (base_files, mut versions) = (index_by_key(&self.base_files), HashSet::new());
         for part in self.promoted_parts.iter().filter(|part| !part.file_keys.is_empty()) {
             let count_rows = |key: &String| {
                 let IndexedFile { file, .. } = base_files.get(key.as_str())?;
-                file.deleted_rows.is_none().then_some(file.row_count)
+                (ignores_bitmaps || file.deleted_rows.is_none()).then_some(file.row_count)
             };
             // A part describes only some of its inserted sources.
             let sources = part.sources.iter().map(|indexed| &indexed.file);
@@ -114,6 +115,33 @@ impl TableState {
         versions
     }
 
+    /// Returns the index of each group that has no range of a candidate of `days`, with that column.
+    fn list_incomplete_ranges<'a>(&self, days: &DayColumns<'a>) -> Vec<(usize, &'a TableColumn)> {
+        let mut incomplete_ranges = Vec::new();
+        for (index, group) in self.remembered_files.iter().enumerate().filter(|(_, group)| !group.is_ignored) {
+            let columns = days.candidates.iter().filter(|column| !column.is_partition);
+            let columns = columns.filter(|column| find_range(&group.ranges, column).is_none());
+            incomplete_ranges.extend(columns.map(|&column| (index, column)));
+        }
+        incomplete_ranges
+    }
+
+    /// Runs [`Self::complete_remembered_ranges`], and returns the ranges that only the remembered files' footers may have.
+    pub(crate) fn list_unknown_ranges(
+        &mut self,
+        order: &TableOrder,
+        day_column: Option<&str>,
+        statistics: &FileStatistics,
+    ) -> Result<Vec<(usize, TableColumn)>> {
+        let columns = self.columns.clone();
+        let days = DayColumns::new(self, &columns, order, day_column);
+        self.complete_remembered_ranges(&days, statistics)?;
+        // The range of a date or a timestamp was always remembered, if the footers had it.
+        let ranges = self.list_incomplete_ranges(&days).into_iter();
+        let ranges = ranges.filter(|(_, column)| !is_date_or_timestamp(&column.data_type));
+        Ok(ranges.map(|(index, column)| (index, column.clone())).collect())
+    }
+
     /// An unknown range overlaps each new file. So this adds the candidates' ranges that were not remembered, if the files
     /// lack the column or the scan list, which `statistics` describes, still has all their values.
     pub(super) fn complete_remembered_ranges(
@@ -121,12 +149,7 @@ impl TableState {
         days: &DayColumns<'_>,
         statistics: &FileStatistics,
     ) -> Result<()> {
-        let mut incomplete_ranges = Vec::new();
-        for (index, group) in self.remembered_files.iter().enumerate().filter(|(_, group)| !group.is_ignored) {
-            let columns = days.candidates.iter().filter(|column| !column.is_partition);
-            let columns = columns.filter(|column| find_range(&group.ranges, column).is_none());
-            incomplete_ranges.extend(columns.map(|&column| (index, column)));
-        }
+        let incomplete_ranges = self.list_incomplete_ranges(days);
         if incomplete_ranges.is_empty() {
             return Ok(());
         }
@@ -138,7 +161,8 @@ impl TableState {
                 indexed.file.deleted_rows.is_none().then(|| iterate_keys(&self.parts[index].files).collect_vec())
             }
         };
-        let (intact_sources, mut layouts, mut base_keys) = (self.list_intact_sources(), HashMap::new(), HashMap::new());
+        let (intact_sources, mut layouts, mut base_keys) =
+            (self.list_intact_sources(true), HashMap::new(), HashMap::new());
         for IndexedFile { file, layout, .. } in &self.base_files {
             layouts.insert(file.get_version(), layout);
             base_keys.insert(file.get_version(), std::slice::from_ref(&file.key));
@@ -181,7 +205,7 @@ impl TableState {
 
     /// `has_deletions` is true if a `DELETE` has ever changed the table.
     pub(super) fn classify_retired_files(&self, has_deletions: bool) -> HashMap<FileVersion<'_>, Retirement> {
-        let intact_sources = has_deletions.then(|| self.list_intact_sources());
+        let intact_sources = has_deletions.then(|| self.list_intact_sources(false));
         let mut retirements = HashMap::new();
         for group in &self.remembered_files {
             for version in group.files.iter().filter(|file| file.is_retired).map(RememberedFile::get_version) {
