@@ -5,4 +5,4 @@ Each has a strict expected failure in `tests/known_issues/`.
 
 | ID | Symptom | Cause | Test file |
 |---|---|---|---|
-| LIM6 | Planning 200 correlated subqueries takes most of a minute | Several passes take cubic time; see [the partial fix](planning-hundreds-of-columns.md) | `test_client_limit_issues.py` |
+| LIM6 | Planning 200 correlated subqueries takes 2 to 3 CPU seconds | Each adds a join of all earlier columns; see [the partial fix](planning-hundreds-of-columns.md) | `test_client_limit_issues.py` |

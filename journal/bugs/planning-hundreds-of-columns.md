@@ -7,6 +7,10 @@
 - Cause in the subqueries: `trace_time_bounds` searched the whole chain for literal rows at each of its nodes, twice for each join.
 - Partial fix: it does not search at an outer join or a materialized table, and traces an equality once. Skipping only the outer joins
   left half of the time in that search. 70 subqueries fell from 24 to 5 CPU seconds, in one run each on a shared machine.
-- Still open: 200 subqueries take 40 CPU seconds. The binder, the logical optimizer and the tracing each have 15 to 20% of the profile of 70.
-  The expected failure in `tests/known_issues/test_client_limit_issues.py` remains.
-- Test: `test_summarize_of_hundreds_of_columns_is_planned` in `tests/resources/test_statement_limits.py`.
+- Second fix of `SUMMARIZE`: the projection of the quantiles still dropped constants below the join, and is now inlined above it. A list and an index replace each `CASE`,
+  the percentage of NULLs is computed once, and the estimator probes an expression on its one column. 300 columns took 3.0 CPU seconds, 1.9 with the first two changes, and now 1.3.
+- Second fix of the subqueries: each one materialized the outer rows again, with all earlier results. A domain now reads the shared table below the earlier left joins, which has
+  the same values. `JoinColumns::detect` also builds no schema, which was 39% of a profile. 200 subqueries fell from 40 to 2.9 CPU seconds. All figures are single runs on a loaded machine.
+- Still open: the plan has a size that is quadratic in the subqueries, and the remaining profile is flat. The expected failure in `tests/known_issues/test_client_limit_issues.py`
+  now allows 1 s instead of 2 s, which an idle machine might meet. `--timeout` ends the planning.
+- Tests: `tests/resources/test_statement_limits.py`. `SUMMARIZE` has its first limit of 2 CPU seconds again.

@@ -1,8 +1,7 @@
 //! What DataFusion's hash, nested loop and cross joins have in common.
 
 use coldq_fragment::Plan;
-use datafusion::common::{JoinSide, JoinType};
-use datafusion::physical_plan::joins::utils::build_join_schema;
+use datafusion::common::JoinType;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 
 pub(crate) const LEFT: usize = 0;
@@ -23,11 +22,19 @@ impl JoinColumns {
         } else {
             node.is::<CrossJoinExec>().then_some((JoinType::Inner, None))?
         };
-        let [left, right] = [LEFT, RIGHT].map(|side| node.children()[side].schema());
-        let (_, columns) = build_join_schema(&left, &right, &join_type);
+        // Traces call this at each join of a chain, so it builds no schema. A mark follows all other columns.
+        let [left_count, right_count] = [LEFT, RIGHT].map(|side| node.children()[side].schema().fields().len());
+        let (left_count, right_count) = match join_type {
+            JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full => (left_count, right_count),
+            JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => (left_count, 0),
+            JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => (0, right_count),
+        };
         let find_source = |index: usize| {
-            let column = &columns[projection.map_or(index, |projection| projection[index])];
-            (column.side != JoinSide::None).then_some((usize::from(column.side == JoinSide::Right), column.index))
+            let index = projection.map_or(index, |projection| projection[index]);
+            match index.checked_sub(left_count) {
+                None => Some((LEFT, index)),
+                Some(index) => (index < right_count).then_some((RIGHT, index)),
+            }
         };
         Some(Self { join_type, sources: (0..node.schema().fields().len()).map(find_source).collect() })
     }

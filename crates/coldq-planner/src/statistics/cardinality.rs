@@ -12,16 +12,16 @@ use coldq_functions::AggregateId;
 use coldq_operators::NearestHint;
 use coldq_operators::window::KeepTopRows;
 use coldq_scan::{Assumption, FREQUENT_VALUE_FRACTION, LOW_SELECTIVITY, TableScanExec};
-use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
+use datafusion::arrow::array::{Int64Array, RecordBatch};
 use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{ColumnStatistics, JoinType, ScalarValue, Statistics};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, IsNotNullExpr, IsNullExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, Column, IsNotNullExpr, IsNullExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -36,6 +36,7 @@ use crate::distribute::aggregate::find_raw_aggregate;
 use crate::distribute::shared_rows::SharedRows;
 use crate::join_columns::JoinColumns;
 use crate::physical::band::{BandAggregation, detect_band_join};
+use crate::row_pipeline::substitute_columns;
 use crate::statistics::key_origins::lower_keys;
 use crate::statistics::list_lengths::estimate_list_length;
 use crate::time_bounds::get_integer_literal;
@@ -365,19 +366,16 @@ fn probe_distinct_values(
         Ok(data_type.is_nested() || (is_text && node.children().iter().skip(1).any(is_variable_number)))
     };
     let (minimum, maximum) = get_integer_range(column).filter(|_| matches!(expression.exists(may_grow), Ok(false)))?;
-    let nullable_fields: Vec<Field> =
-        schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true)).collect();
-    let schema = Arc::new(Schema::new(nullable_fields));
-    let mut columns: Vec<ArrayRef> =
-        schema.fields().iter().map(|field| new_null_array(field.data_type(), PROBE_COUNT)).collect();
+    let value: Expression = Arc::new(Column::new("value", 0));
+    let expression = substitute_columns(expression, &vec![value; column_index + 1]).ok()?;
     // The last scale makes all probed values equal.
     for scale in (0..=16).map(|exponent| 16_f64.powi(exponent)) {
         let step = (maximum as f64 - minimum as f64) / scale / (PROBE_COUNT - 1) as f64;
         let values = Int64Array::from_iter_values(
             (0..PROBE_COUNT).map(|index| minimum.saturating_add((index as f64 * step) as i64)),
         );
-        columns[column_index] = cast(&values, schema.field(column_index).data_type()).ok()?;
-        let batch = RecordBatch::try_new(Arc::clone(&schema), columns.clone()).ok()?;
+        let values = cast(&values, schema.field(column_index).data_type()).ok()?;
+        let batch = RecordBatch::try_from_iter_with_nullable([("value", values, true)]).ok()?;
         let results = expression.evaluate(&batch).ok()?.into_array(PROBE_COUNT).ok()?;
         let results: HashSet<_> =
             (0..PROBE_COUNT).map(|index| ScalarValue::try_from_array(&results, index).ok()).collect();

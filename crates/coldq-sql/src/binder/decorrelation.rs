@@ -251,14 +251,39 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
         Ok(self.list_dependencies(plan))
     }
 
+    /// Returns a shared plan below the outer rows that has the same values of `columns`. Each of several subqueries would
+    /// otherwise materialize the outer rows again, with the results of all earlier ones.
+    fn find_shared_values(&self, columns: &[Column]) -> Option<&LogicalPlan> {
+        let mut rows = &*self.outer;
+        while columns.iter().all(|column| plan::has_column(rows, column)) {
+            rows = match rows {
+                LogicalPlan::Join(join) if join.join_type == JoinType::Left => &join.left,
+                LogicalPlan::Projection(projection) => {
+                    let is_copy = |expr: &Expr| matches!(expr, Expr::Alias(alias) if alias.expr.try_as_col().is_some());
+                    if get_scanned_id(&projection.input).is_some_and(|id| self.binder.find_shared_body(id).is_some()) {
+                        return projection.expr.iter().all(is_copy).then_some(rows);
+                    }
+                    let is_kept =
+                        |column: &Column| projection.expr.iter().any(|expr| expr.try_as_col() == Some(column));
+                    columns.iter().all(is_kept).then_some(&*projection.input)?
+                }
+                _ => return None,
+            };
+        }
+        None
+    }
+
     fn create_domain(&mut self, columns: &[Column]) -> Result<KeyedPlan> {
-        *self.outer = self.binder.share_plan("outer", self.outer.clone())?;
-        self.binder.charge_expansion(self.outer)?;
+        let rows = match self.find_shared_values(columns) {
+            Some(rows) => rows.clone(),
+            None => {
+                *self.outer = self.binder.share_plan("outer", self.outer.clone())?;
+                self.outer.clone()
+            }
+        };
+        self.binder.charge_expansion(&rows)?;
         let keys = columns.iter().map(|column| (column.clone(), self.binder.create_column(&column.name))).collect_vec();
-        let values = plan::project(
-            self.outer.clone(),
-            keys.iter().map(|(outer, key)| Expr::Column(outer.clone()).alias(&key.name)),
-        )?;
+        let values = plan::project(rows, keys.iter().map(|(outer, key)| Expr::Column(outer.clone()).alias(&key.name)))?;
         let keys = keys.into_iter().map(|(outer, key)| (outer, Expr::Column(key))).collect();
         let domain = KeyedPlan { plan: values, keys, has_null_keys: true };
         let key_columns = domain.list_keys();

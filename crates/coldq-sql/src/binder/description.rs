@@ -3,13 +3,13 @@
 use coldq_functions::types::{INTERVAL, VARCHAR, format_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, Result};
-use datafusion::logical_expr::Operator;
 
 use super::aggregation::Grouping;
+use super::decorrelation::inline_projections;
 use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::{Binder, Relation, ScopeColumn, plan};
-use crate::overloads::Typed;
+use crate::overloads::{Arithmetic, Typed};
 
 type TypeTest = fn(&DataType) -> bool;
 
@@ -24,8 +24,10 @@ const STATISTICS: &[(&str, TypeTest, &str)] = &[
     ("q50", has_center, "approx_quantile(x, 0.5)::VARCHAR"),
     ("q75", has_center, "approx_quantile(x, 0.75)::VARCHAR"),
     ("count", |_| true, "count(*)"),
-    ("null_percentage", |_| true, "((1 - count(x) / nullif(count(*), 0)) * 100)::DECIMAL(9, 2)"),
+    ("null_percentage", |_| true, "count(x)"),
 ];
+/// Turns the last statistic, `x`, into its value. One copy for each column would double the time of planning.
+const NULL_PERCENTAGE: &str = "((1 - x / nullif(count(*), 0)) * 100)::DECIMAL(9, 2)";
 
 fn has_center(data_type: &DataType) -> bool {
     data_type.is_numeric() || (data_type.is_temporal() && *data_type != INTERVAL)
@@ -45,26 +47,35 @@ impl Binder<'_> {
     pub(super) fn summarize_relation(&mut self, input: Relation) -> Result<Relation> {
         let input = input.apply_alias(None)?;
         let mut relation = self.list_columns_as_rows(&input)?;
-        let mut scope = Scope::new(self, Vec::new());
-        for (name, applies_to, sql) in STATISTICS {
-            let mut branches = Vec::new();
-            for (index, column) in input.columns.iter().enumerate() {
-                let value = match applies_to(&column.value.data_type) {
-                    true => scope.bind_built_in(sql, &["x"], std::slice::from_ref(&column.value))?,
-                    false => Typed::create_null(&VARCHAR)?,
-                };
-                branches.push((
-                    relation.order.keys[0].value.compare_with(Operator::Eq, Typed::from_value(index as i64)),
-                    value,
-                ));
-            }
-            relation.columns.push(ScopeColumn::new(*name, scope.resolver.create_case(branches, None)?));
+        let index =
+            self.resolver.calculate(&relation.order.keys[0].value, Arithmetic::Add, &Typed::from_value(1_i64))?;
+        let mut definitions = Vec::new();
+        let index = self.define_column(&index, "index", &mut definitions);
+        let rows = plan::extend(relation.plan, definitions)?;
+        let (mut scope, mut values) = (Scope::new(self, Vec::new()), Vec::new());
+        for (_, applies_to, sql) in STATISTICS {
+            let bind_statistic = |column: &ScopeColumn| match applies_to(&column.value.data_type) {
+                true => scope.bind_built_in(sql, &["x"], std::slice::from_ref(&column.value)),
+                false => Typed::create_null(&VARCHAR),
+            };
+            let elements: Vec<_> = input.columns.iter().map(bind_statistic).collect::<Result<_>>()?;
+            values.push(scope.resolver.extract_element(&scope.resolver.create_list(&elements)?, &index)?);
         }
+        let value_count = values.split_off(STATISTICS.len() - 1);
+        values.push(scope.bind_built_in(NULL_PERCENTAGE, &["x"], &value_count)?);
         let (summary, _) = scope.plan_aggregation(input.plan, &Grouping::from_keys(Vec::new()))?;
-        // `summary` always has one row. Above an inner join, DataFusion would track each of its columns as a constant, and
-        // hash every `CASE` once for each.
-        relation.plan = plan::join(relation.plan, summary, JoinType::Left, [])?;
-        self.project_columns(relation)
+        // DataFusion tracks each column of `summary`, which always has one row, as a constant, and hashes a whole projection
+        // for each constant that it drops. Above a left join they are no constants, so all projections go there.
+        let mut exprs = Vec::from_iter(values.iter().map(|value| value.expr.clone()));
+        let summary = inline_projections(summary, &mut exprs)?;
+        let mut outputs = plan::list_columns(&rows);
+        for ((name, ..), value, expr) in itertools::izip!(STATISTICS, values, exprs) {
+            let column = self.create_column(name);
+            outputs.push(expr.alias(&column.name));
+            relation.columns.push(ScopeColumn::new(*name, Typed::from_column(column, value.data_type)));
+        }
+        relation.plan = plan::project(plan::join(rows, summary, JoinType::Left, [])?, outputs)?;
+        Ok(relation)
     }
 
     /// Returns the name and the type of each column. The one key of the order is its index.
