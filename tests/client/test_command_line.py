@@ -211,6 +211,15 @@ def test_dry_run_and_refusal_launch_nothing(tables, tmp_path):
     assert len(read_history(tables)) == query_count
 
 
+def test_small_limit_with_a_filter_is_not_refused_for_the_cost_of_a_whole_scan(tables):
+    sql = "SELECT n FROM numbers WHERE n % 2 = 1 LIMIT {}"
+    max_cost = tables.estimate_query(sql.format(10), "--workers", 4)["cost_dollars"] / 10
+    for row_count, is_launched in [(10, True), (10**9, False)]:
+        query_count = len(read_history(tables))
+        tables.run_command("query", sql.format(row_count), "--workers", 4, "--max-cost", max_cost, check=False)
+        assert len(read_history(tables)) == query_count + is_launched
+
+
 def test_default_limit_refuses_a_runaway_query(tables):
     sql = "SELECT sum(a.n * b.n % 7 + c.n) FROM numbers a, numbers b, numbers c"
     assert "exceeds the limit of $5.00" in tables.run_command("query", sql, check=False).stderr

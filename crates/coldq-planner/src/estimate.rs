@@ -46,7 +46,7 @@ pub struct QueryEstimate {
     pub exchange_level_count: u32,
     pub seconds: f64,
     pub usage: Usage,
-    /// The cost of the stages that scan. All other stages get their widths from measured sizes, and may cost nothing.
+    /// The cost of the stages that scan, unless a small limit may end them. All other stages get their widths from measured sizes, and may cost nothing.
     pub min_cost_dollars: f64,
     /// Set if a join prunes a scan. The other fields assume that it prunes nothing.
     pub low_estimate: Option<LowEstimate>,
@@ -125,6 +125,7 @@ fn estimate_graph(graph: &StageGraph, scans: &ScanSummary) -> QueryEstimate {
     usage.retrieval_dollars = scans.retrieval_dollars * if is_raced { 2.0 } else { 1.0 };
     let exchange_outputs =
         stages.iter().filter(|stage| !graph.is_result_stage(&stage.kind)).flat_map(|stage| &stage.outputs);
+    let unlimited_fraction = 1.0 - scans.limited_byte_count.min(bytes_scanned) as f64 / bytes_scanned.max(1) as f64;
     QueryEstimate {
         bytes_scanned,
         bytes_exchanged: exchange_outputs.fold(0, |sum, output| output.estimated_size.byte_count.saturating_add(sum)),
@@ -132,7 +133,8 @@ fn estimate_graph(graph: &StageGraph, scans: &ScanSummary) -> QueryEstimate {
         exchange_level_count: count_exchange_levels(graph, stages),
         seconds: QUERY_SECONDS + straggler_seconds + work_seconds,
         usage,
-        min_cost_dollars: (estimate_scan_dollars(graph, bytes_scanned) + usage.retrieval_dollars)
+        min_cost_dollars: (unlimited_fraction
+            * (estimate_scan_dollars(graph, bytes_scanned) + usage.retrieval_dollars))
             .min(usage.compute_cost_dollars()),
         low_estimate: None,
     }

@@ -33,6 +33,10 @@ const MAX_SMALL_LIMIT: usize = 10_000;
 const MAX_LIMIT_TASK_SECONDS: f64 = 10.0;
 const MIN_LIMIT_TASK_COUNT: u32 = 16;
 
+fn has_small_limit(scan: &TableScanExec) -> bool {
+    scan.get_limit().is_some_and(|limit| limit <= MAX_SMALL_LIMIT)
+}
+
 pub(crate) fn estimate_scan_seconds(scan: &TableScanExec) -> f64 {
     let column_count = scan.schema().fields().len() as f64 + 1.0;
     scan.get_byte_count() as f64 / SCAN_BYTES_PER_SECOND
@@ -87,6 +91,8 @@ pub(crate) fn find_clustering(scan: &TableScanExec) -> Option<Clustering> {
 #[derive(Debug)]
 pub(crate) struct ScanSummary {
     pub byte_count: u64,
+    /// The part of `byte_count` under a small limit, of which the tasks may read next to nothing.
+    pub limited_byte_count: u64,
     pub retrieval_dollars: f64,
     pub largest_scan_seconds: f64,
     /// That of the largest scan that has one.
@@ -94,8 +100,13 @@ pub(crate) struct ScanSummary {
 }
 
 pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
-    let mut summary =
-        ScanSummary { byte_count: 0, retrieval_dollars: 0.0, largest_scan_seconds: 0.0, sort_advice: None };
+    let mut summary = ScanSummary {
+        byte_count: 0,
+        limited_byte_count: 0,
+        retrieval_dollars: 0.0,
+        largest_scan_seconds: 0.0,
+        sort_advice: None,
+    };
     // The history of an ASOF join is read only as far as a key needs it.
     let mut histories: Vec<&Plan> = Vec::new();
     plan.apply(|node| {
@@ -105,6 +116,7 @@ pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
         }
         if let Some(scan) = node.downcast_ref::<TableScanExec>() {
             summary.byte_count += scan.get_byte_count();
+            summary.limited_byte_count += if has_small_limit(scan) { scan.get_byte_count() } else { 0 };
             summary.retrieval_dollars += scan.estimate_retrieval_dollars();
             summary.largest_scan_seconds = summary.largest_scan_seconds.max(estimate_scan_seconds(scan));
             let advices = summary.sort_advice.take().into_iter().chain(scan.find_sort_advice());
@@ -179,7 +191,7 @@ impl Distributor {
         let row_count = self.estimator.estimate_row_count(node)?;
         let work_seconds = estimate_scan_seconds(scan) + estimate_request_seconds(scan);
         let mut task_count = self.choose_scan_task_count(&[scan], row_count * required.seconds_per_row);
-        if self.widest_scan_seconds.is_none() && scan.get_limit().is_some_and(|limit| limit <= MAX_SMALL_LIMIT) {
+        if self.widest_scan_seconds.is_none() && has_small_limit(scan) {
             let worst_case_task_count = (work_seconds / MAX_LIMIT_TASK_SECONDS).ceil() as u32;
             task_count = task_count.min(worst_case_task_count.max(MIN_LIMIT_TASK_COUNT));
         }
