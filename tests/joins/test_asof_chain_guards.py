@@ -1,9 +1,11 @@
 """A later ASOF join's shifted time must not overflow in a row that an earlier join or a filter drops."""
 
 import duckdb
+import pyarrow as pa
 import pytest
 
 from harness.dataset import load_dataset
+from tests.support.parquet_files import add_files, read_values
 
 SQL = """SELECT count(*) AS n, sum(b.time)::BIGINT AS total FROM (
     SELECT t.* FROM trades t ASOF JOIN quotes a ON t.symbol = a.symbol AND {first_condition}
@@ -26,3 +28,12 @@ def test_shifted_time_of_a_dropped_row_does_not_overflow(cloud, tmp_path, extrem
     for first_condition in ["t.time > a.time WHERE t.time < a.time + 1000", "t.time < a.time"]:
         for comparison in "<>":
             dataset.check_query(SQL.format(first_condition=first_condition, comparison=comparison), worker_count=7)
+
+
+def test_shifted_timestamp_of_a_dropped_row_of_a_union_does_not_overflow(cloud, tmp_path):
+    times = pa.array([0, 10**10, 2**63 - 10**9], pa.timestamp("ns"))
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"ts": times, "id": [0, 1, 2]}})
+    sql = """SELECT count(*) FROM (FROM t WHERE id % 2 = 0 UNION ALL FROM t WHERE id % 2 = 1) u
+        ASOF JOIN (FROM t WHERE id = 1) a ON u.ts < a.ts
+        ASOF JOIN (FROM t WHERE id = 1) b ON u.ts + INTERVAL 5 SECOND < b.ts"""
+    assert read_values(cloud, sql) == [1]

@@ -28,6 +28,7 @@ use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::union::UnionExec;
 use itertools::Itertools;
 
 use crate::columns::{create_column, get_column_index};
@@ -280,6 +281,11 @@ fn trace_column_bounds(node: &Plan, column_index: usize, bodies: &TableBodies) -
         trace_aggregate_bounds(aggregate, column_index, bodies)
     } else if let Some(body) = node.downcast_ref::<MaterializedCteScanExec>().and_then(|scan| bodies.get(&scan.id())) {
         trace_column(body, column_index)
+    } else if node.is::<UnionExec>() {
+        // Materialized tables that each unite two readers of the previous one would take exponential time.
+        let trace_input = |input: &Plan| find_time_bounds(&create_column(&input.schema(), column_index), input);
+        let bounds: Vec<_> = node.children().into_iter().map(trace_input).try_collect()?;
+        Ok(unite_bounds(bounds).unwrap_or(UNBOUNDED))
     } else {
         find_source_column(node, column_index).map_or(Ok(UNBOUNDED), |(child, index)| trace_column(child, index))
     }

@@ -6,6 +6,7 @@ use coldq_functions::row_order::attach_tie_breakers;
 use coldq_functions::types::DOUBLE;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinConstraint, JoinType, Result, ScalarValue, not_impl_err};
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     AsOfJoin, AsOfMatch, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, binary_expr, lit, when,
@@ -17,6 +18,11 @@ use super::row_order::RowOrder;
 use super::window::{create_lag, create_ranking};
 use super::{Binder, plan};
 use crate::overloads::Typed;
+
+/// Trying this many values for each left row is about as fast as finding the changes of the right value.
+const MAX_TRIED_VALUE_COUNT: usize = 32;
+/// Few of the codes in a column usually occur with one key.
+const MAX_CODE_COUNT: usize = 256;
 
 impl Binder<'_> {
     /// The output has the columns of both inputs.
@@ -45,11 +51,10 @@ impl Binder<'_> {
         // The values that the filter reads determine the right time, so they can be ordered by it.
         let reads_time =
             filter.as_ref().is_some_and(|filter| inequality.right.column_refs().is_subset(&filter.column_refs()));
-        // A number such as a price has too many values to try each. A venue's name or an integer code has few.
         let mut unequal_columns = filter
             .as_ref()
             .and_then(|filter| parse_unequal_columns(filter, left.schema()))
-            .filter(|[_, value]| can_search && !reads_time && value.get_type(right.schema()).is_ok_and(has_fraction));
+            .filter(|[_, value]| can_search && !reads_time && has_many_values(value, &right));
         // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
         let mut right = self.replace_by_columns(plan::filter(right, right_filters)?, [&mut inequality.right])?;
         let (right_time, is_forward) =
@@ -221,8 +226,36 @@ impl Binder<'_> {
     }
 }
 
-fn has_fraction(data_type: DataType) -> bool {
-    data_type.is_numeric() && !data_type.is_integer()
+/// True if `value` is a number with too many distinct values in `rows` to try each. Without statistics, a float or a decimal
+/// is taken for a price, and an integer for a code.
+fn has_many_values(value: &Expr, rows: &LogicalPlan) -> bool {
+    let data_type = value.get_type(rows.schema()).ok().filter(DataType::is_numeric);
+    data_type.is_some_and(|data_type| {
+        let count = estimate_stored_values(value, rows);
+        match data_type.is_integer() {
+            true => count.is_some_and(|count| count > MAX_CODE_COUNT),
+            false => count.is_none_or(|count| count > MAX_TRIED_VALUE_COUNT),
+        }
+    })
+}
+
+/// Returns the distinct values of the table's column that `value` copies, if the table has statistics.
+#[recursive::recursive]
+fn estimate_stored_values(value: &Expr, rows: &LogicalPlan) -> Option<usize> {
+    let column = match value {
+        Expr::Alias(alias) => return estimate_stored_values(&alias.expr, rows),
+        Expr::Cast(cast) => return estimate_stored_values(&cast.expr, rows),
+        _ => value.try_as_col()?,
+    };
+    let index = rows.schema().maybe_index_of_column(column)?;
+    match rows {
+        LogicalPlan::Projection(projection) => estimate_stored_values(&projection.expr[index], &projection.input),
+        LogicalPlan::TableScan(scan) if scan.projection.is_none() => {
+            let statistics = source_as_provider(&scan.source).ok()?.statistics()?;
+            statistics.column_statistics.get(index)?.distinct_count.get_value().copied()
+        }
+        _ => rows.inputs().into_iter().find_map(|input| estimate_stored_values(value, input)),
+    }
 }
 
 /// True if a join may omit all but the nearest pairs that pass `filter`.
