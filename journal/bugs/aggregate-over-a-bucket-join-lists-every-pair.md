@@ -9,7 +9,6 @@
 - The estimate: statistics hide skew, so the ordinary estimate had one match for each quote. If a key is rounded in both inputs, and every
   other key has 100 rows for each value, a tenth of the pairs of a bucket are assumed to match. A hundredth, the square of the most frequent
   value's share, was tried first and missed the reported case. Row groups of 60 rows made a unique key seem to repeat, so a million pairs are required too.
-  Without statistics, a rounded key is assumed to repeat.
 - A band aggregate now keeps the partitioning of its join, so groups by a join key need no second exchange.
 - Still listed: the pairs of a skewed join whose bucket is a stored column, of a join with a further condition, and of a call that reads both inputs.
 - Tests: `tests/joins/test_many_to_many_aggregates.py`. 131 random queries that took the new plan had DuckDB's answer.
@@ -25,6 +24,4 @@ CPU seconds of the workers, in release builds on one shared machine. The first r
 
 The last two rows are the cost: near the threshold, the band takes up to a fifth more. A bucket of a millisecond keeps the hash join.
 
-**Open regression,** found by the model that tested this fix (FXM1). The band is chosen from a high estimate, and its cost ignores memory. If the left rows do not fit, it passes over all right rows for each chunk.
-Twelve million generated rows with two for each key took 3 s on 256 MB workers, and now time out; 50 million took 8 s at the default size, and now take 45 s. The fix stays, because the old fault stopped a common query on real days.
-No fix was tried. `tests/known_issues/test_bucket_join_issues.py` shows the choice.
+That choice caused a regression, [FXM1](band-aggregates-were-slower-than-their-pairs.md).

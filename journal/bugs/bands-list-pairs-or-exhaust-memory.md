@@ -21,5 +21,10 @@ The first attempt still failed for Parquet dictionaries: `arg_max` counted the o
 **Test.** `tests/joins/test_band_forms.py` and `tests/resources/test_join_memory.py`.
 
 **Regressions,** found by the model that tested this fix. FXJ1: an index of strings held six copies of each outside the budget, so an equi-join with `BETWEEN` on 1 kB strings exhausted the memory.
-Bands of strings were undone, and compare all pairs of a key as before (`test_join_between_strings_builds_no_band_index`).
-FXJ4 stays: a band of wide decimals evaluates its bounds in rows whose key has no match, as narrower bands do, so a cast can fail there. The quadratic time was worse.
+Bands of strings were first undone. Now a string is encoded in 128 bits: the 16 bytes after the common prefix of a sample of the build side's bounds. The code only
+preserves order, so the inequalities stay in the join's filter. Counting the copies in the budget was rejected, since 1 kB strings would then need six times the passes.
+A band of another type is preferred if the condition has one. Tests: `test_band_join_of_long_strings_finishes` and `test_band_on_strings_with_equal_codes_equals_reference`.
+
+FXJ4: a band evaluated its bounds in rows whose key has no match, so a cast could fail there. The index now finds the failing keys by bisection, and reports
+an error once both inputs have its key, as a hash join does (`test_bound_fails_only_in_a_row_whose_key_has_a_match`). Wrapping the bounds in `TRY` would have hidden the errors of matched rows.
+A band aggregate keeps the fault, which it had in 75d8752: it also routes rows to cells by their bounds, before any task knows the other input's keys.

@@ -1,9 +1,10 @@
-"""Bands on wide numbers, and band aggregates whose aggregated input has the intervals."""
+"""Bands on wide numbers and strings, and band aggregates whose aggregated input has the intervals."""
 
 import duckdb
 import pytest
 
 from harness.dataset import load_dataset
+from tests.support.parquet_files import add_files, read_values
 
 POINTS = """SELECT i AS id, nullif(hash(i, 1) % 6, 5)::INT AS k, nullif(hash(i, 2) % 900, 7)::BIGINT AS x,
     nullif(i % 11, 3) / 4 AS price FROM range({row_count}) r(i)"""
@@ -13,6 +14,7 @@ WIDE_CASTS = [
     "({} / 100)::DECIMAL(19, 4)",
     "{}::DECIMAL(38, 30)",
     "({}::HUGEINT * 100000000000000000000)",
+    "('a long common prefix ' || (5000 + {}))",
 ]
 INTERVAL_CONDITIONS = [
     "p.k = v.k AND p.x BETWEEN v.low AND v.high",
@@ -90,9 +92,60 @@ def test_argument_fails_only_for_an_interval_with_a_point(bands):
     assert "'x'" in bands.cloud.run_command("query", sql.format(600), check=False).stderr
 
 
-def test_join_between_strings_builds_no_band_index(bands):
-    """That index would hold six copies of each string, outside the memory budget."""
-    x, low, high = (f"('a common prefix ' || (5000 + {value}))" for value in ["p.x", "v.low", "v.high"])
-    sql = f"SELECT p.id, v.id AS other FROM points p JOIN intervals v ON p.k = v.k AND {x} BETWEEN {low} AND {high}"
-    assert "BandJoinExec" not in bands.cloud.run_command("query", f"EXPLAIN {sql}").stdout
-    bands.check_query(sql)
+@pytest.mark.parametrize(
+    "text",
+    [
+        # Only the bytes after the 16 encoded ones differ.
+        "({0} % 3 || ' a long common infix ' || {0})",
+        # The strings of one input lack the common prefix of the other, or are shorter.
+        "if({0} < 0, 'é', if({0} > 900, 'pre', 'prefix ' || {0}))",
+        "repeat(chr(0), ({0} + 50) // 40)",
+    ],
+)
+def test_band_on_strings_with_equal_codes_equals_reference(bands, text):
+    x, low, high = map(text.format, ["p.x", "v.low", "v.high"])
+    for condition in [f"{x} BETWEEN {low} AND {high}", f"{x} > {low} AND {x} < {high}"]:
+        for join in ["FULL", "SEMI", "ANTI"]:
+            sql = f"SELECT count(*) AS n, sum(p.id)::BIGINT AS total FROM points p {join} JOIN intervals v ON p.k = v.k"
+            check_operator(bands, f"{sql} AND {condition}", "BandJoinExec")
+
+
+@pytest.mark.parametrize("trade_count", [20, 300_000], ids=["limits_probe", "limits_are_indexed"])
+def test_bound_fails_only_in_a_row_whose_key_has_a_match(cloud, tmp_path, trade_count):
+    limits = {"k": [0, -1, 1, None] * 50, "low": ["0", "n/a", "1", "none"] * 50}
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": limits})
+    sql = f"""SELECT count(*)
+        FROM (SELECT i % 5 - {{}} AS k, i::DECIMAL(30, 2) AS price FROM range({trade_count}) r(i)) trades
+        JOIN t ON trades.k = t.k AND price BETWEEN low::DECIMAL(30, 2) AND low::DECIMAL(30, 2) + 10"""
+    assert "BandJoinExec" in cloud.run_command("query", f"EXPLAIN {sql.format(0)}").stdout
+    assert read_values(cloud, sql.format(0)) == [300]
+    assert "'n/a'" in cloud.run_command("query", sql.format(1), check=False).stderr
+
+
+def test_rows_without_a_match_do_not_pay_for_each_horizon(cloud):
+    calls = ", ".join(f"sum(t.ts) FILTER (t.ts <= q.ts + {horizon}) AS total_{horizon}" for horizon in range(1, 13))
+    sql = f"""SELECT q.ts % 3 AS venue, {calls} FROM range(8000000) q(ts)
+        JOIN (SELECT i * 100000 AS ts FROM range(80) r(i)) t ON t.ts BETWEEN q.ts AND q.ts + 30 {{}}
+        GROUP BY 1 ORDER BY 1"""
+    assert "BandAggregateExec" in cloud.run_command("query", f"EXPLAIN {sql.format('')}").stdout
+    # A further condition, which every pair satisfies, makes the join list its pairs.
+    band, pairs = (cloud.run_query(sql.format(text), worker_count=1) for text in ["", "AND q.ts + t.ts >= 0"])
+    assert band.table == pairs.table
+    assert band.statistics["usage"]["cpu_seconds"] < 4 * pairs.statistics["usage"]["cpu_seconds"] + 0.5
+
+
+def test_intervals_between_neighboring_rows_list_their_pairs(bands):
+    sql = """SELECT p.price, count(*) AS n, max(v.id) AS id FROM points p
+        JOIN (SELECT *, lead(low) OVER (PARTITION BY {} ORDER BY low, id) AS next_low FROM intervals) v
+        ON p.k = v.k AND p.x >= v.low AND p.x < v.next_low GROUP BY 1"""
+    check_operator(bands, sql.format("k"), "BandJoinExec")
+    check_operator(bands, sql.format("k, id % 500"), "BandAggregateExec")
+
+
+@pytest.mark.parametrize(("width", "operator_name"), [(200, "BandJoinExec"), (200_000, "BandAggregateExec")])
+def test_band_with_fewer_matches_than_horizons_lists_its_pairs(cloud, tmp_path, width, operator_name):
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"k": [0, 1] * 150_000, "ts": range(0, 30_000_000, 100)}})
+    calls = ", ".join(f"count(*) FILTER (b.ts <= a.ts + {horizon})" for horizon in range(10, 110, 10))
+    sql = f"""EXPLAIN SELECT a.ts % 3, {calls} FROM t a
+        JOIN t b ON a.k = b.k AND b.ts BETWEEN a.ts AND a.ts + {width} GROUP BY 1"""
+    assert operator_name in cloud.run_command("query", sql).stdout

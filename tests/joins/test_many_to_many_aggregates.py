@@ -77,7 +77,23 @@ def test_time_bucket_join_lists_no_pairs_if_statistics_hide_a_frequent_symbol(lo
     dataset.check_query(sql, worker_count=4)
 
 
+def test_self_join_with_few_rows_in_each_time_bucket_stays_a_hash_join(load_tables):
+    times = pa.array([index * 2000 for index in range(100_000)], pa.timestamp("us"))
+    dataset = load_tables(quotes=pa.table({"symbol": [f"S{index % 500}" for index in range(100_000)], "ts": times}))
+    condition = "a.symbol = b.symbol AND date_trunc('second', a.ts) = date_trunc('second', b.ts)"
+    assert not has_band_aggregate(dataset, f"SELECT count(*) FROM quotes a JOIN quotes b ON {condition}")
+
+
 def test_aggregate_of_a_join_on_a_time_bucket_finishes(cloud):
     rows = "(SELECT i // 300000 AS bucket, i % 2 AS size FROM range(600000) r(i))"
     sql = f"SELECT sum(b.size) AS total FROM {rows} a JOIN {rows} b USING (bucket)"
-    assert cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"total": 300_000**2}]
+    assert "BandAggregateExec" in cloud.run_command("query", f"EXPLAIN {sql}").stdout
+    result = cloud.run_query(sql, worker_count=1)
+    assert result.table.to_pylist() == [{"total": 300_000**2}]
+    assert result.statistics["usage"]["cpu_seconds"] < 3
+
+
+def test_aggregate_of_a_join_with_two_rows_for_each_key_keeps_its_hash_join(cloud):
+    rows = "(SELECT i // 2 AS k, i FROM range(12000000) r(i))"
+    sql = f"EXPLAIN SELECT count(*), max(b.i) FROM {rows} a JOIN {rows} b ON a.k = b.k"
+    assert "BandAggregateExec" not in cloud.run_command("query", sql).stdout

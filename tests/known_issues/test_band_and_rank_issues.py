@@ -36,3 +36,12 @@ def test_rows_that_tie_in_a_rank_are_shared_by_tasks_before_a_sort(cloud, tmp_pa
     sql = "SELECT size, rank() OVER (ORDER BY size) FROM t ORDER BY size"
     stages = cloud.run_query(sql, worker_count=8).statistics["stages"]
     assert max(stage["max_task_output_row_count"] for stage in stages if "window" in stage["label"]) < row_count / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="statistics do not show that intervals are disjoint")
+def test_aggregate_of_millions_of_disjoint_intervals_lists_its_pairs(cloud):
+    """Each point has one pair, which costs less than the interval tree."""
+    sql = """EXPLAIN SELECT p.x % 3, max(v.high) FROM range(4000000) p(x)
+        JOIN (SELECT i * i AS low, (i + 1) * (i + 1) AS high FROM range(4000000) r(i)) v
+        ON p.x >= v.low AND p.x < v.high GROUP BY 1"""
+    assert "BandAggregateExec" not in cloud.run_command("query", sql).stdout

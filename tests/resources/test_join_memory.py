@@ -1,4 +1,4 @@
-"""ASOF chains and band aggregates whose inputs or states exceed a 256 MB worker's memory."""
+"""ASOF chains, band joins and band aggregates whose inputs or states exceed a 256 MB worker's memory."""
 
 import pytest
 
@@ -51,3 +51,37 @@ def test_band_aggregate_of_a_dictionary_of_long_strings_finishes(small_cloud):
         SELECT t.ts % 10 AS k, last(q.note ORDER BY q.ts) AS note
         FROM range(300000) t(ts) JOIN notes q ON q.ts BETWEEN t.ts - 2 AND t.ts GROUP BY 1)"""
     assert fetch_row(small_cloud, sql) == [10]
+
+
+def create_bucket_rows(row_count, bucket):
+    """The planner takes `i` for a row number, and so expects thousands of rows in each bucket. Key 0 is NULL."""
+    return f"""(SELECT i // 10000 AS i, nullif({bucket}, 0) AS k FROM (
+        SELECT unnest([j * 10000]) AS i FROM range({row_count}) r(j)))"""
+
+
+def test_aggregate_of_an_equi_join_with_more_keys_than_memory_takes_linear_time(small_cloud):
+    rows = create_bucket_rows(12_000_000, "i // 20000")
+    sql = f"SELECT count(*), count(b.i), max(b.i), min(b.i), avg(b.i) FROM {rows} a LEFT JOIN {rows} b ON a.k = b.k"
+    assert "BandAggregateExec" in small_cloud.run_command("query", f"EXPLAIN {sql}").stdout
+    # A further condition, which every pair satisfies, keeps the hash join.
+    band, hashed = (small_cloud.run_query(text, worker_count=1) for text in [sql, f"{sql} AND a.i + b.i >= 0"])
+    assert band.table == hashed.table and band.table[0][0].as_py() == 24_000_000 - 2
+    assert band.statistics["usage"]["cpu_seconds"] < 4 * hashed.statistics["usage"]["cpu_seconds"]
+
+
+@pytest.mark.parametrize("call", ["max(b.i)", "max(1000000000 + b.i || repeat('x', 30))[:10]::BIGINT - 1000000000"])
+def test_aggregate_of_an_equi_join_with_a_key_beyond_memory_in_both_inputs_finishes(small_cloud, call):
+    """Bucket 1 has 9 million rows, and each other one has one row."""
+    rows = create_bucket_rows(10_000_000, "if(i < 90000000000, 10000, i) // 10000")
+    sql = f"SELECT count(*), {call} FROM {rows} a JOIN {rows} b ON a.k = b.k"
+    assert fetch_row(small_cloud, sql) == [9_000_000**2 + 1_000_000, 9_999_999]
+
+
+def test_band_join_of_long_strings_finishes(small_cloud):
+    note = "repeat('x', 1000) || 1000000 + {}"
+    intervals = f"SELECT i % 3 AS k, {note.format('i')} AS low, {note.format('i + 3')} AS high FROM range(60000) r(i)"
+    small_cloud.run_command("query", f"CREATE TABLE intervals AS {intervals}")
+    sql = f"""SELECT count(*) FROM (SELECT i % 3 AS k, {note.format("i")} AS note FROM range(60000) r(i)) p
+        JOIN intervals v ON p.k = v.k AND p.note BETWEEN v.low AND v.high"""
+    assert "BandJoinExec" in small_cloud.run_command("query", f"EXPLAIN {sql}").stdout
+    assert fetch_row(small_cloud, sql) == [2 * 60_000 - 3]

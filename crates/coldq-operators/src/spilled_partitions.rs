@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use crate::get_slice_memory_size;
+use crate::spill::MAX_SPILL_DEPTH;
 
 const PARTITION_COUNT: u32 = 32;
 const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
@@ -104,6 +105,12 @@ pub(crate) async fn spill_partitions(
     let create_partition =
         |(file, row_count)| SpilledPartition { file, schema: Arc::clone(&schema), byte_count: row_bytes * row_count };
     Ok(std::iter::zip(files, row_counts).map(create_partition).collect())
+}
+
+/// `partition` is a part of `byte_count` bytes.
+pub(crate) fn choose_next_depth(depth: u64, partition: &SpilledPartition, byte_count: usize) -> u64 {
+    // Partitioning again would not divide the key that fills this partition.
+    if 2 * partition.byte_count > byte_count { MAX_SPILL_DEPTH } else { depth + 1 }
 }
 
 pub(crate) fn assign_partitions(batch: &RecordBatch, keys: &[Expression], depth: u64) -> Result<Vec<u32>> {

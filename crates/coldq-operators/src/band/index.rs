@@ -1,17 +1,23 @@
 //! The index of the build side's intervals.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
-use coldq_fragment::evaluate_to_array;
-use datafusion::arrow::array::{Array, RecordBatch};
-use datafusion::error::Result;
+use coldq_fragment::{Expression, evaluate_to_array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
+use datafusion::arrow::compute::concat;
+use datafusion::error::{DataFusionError, Result};
+use itertools::Itertools;
 
 use super::BandSide;
+use super::string_prefix::StringPrefix;
 use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
 use crate::time_encoding::EncodedTime;
 use crate::time_index::{TimeIndex, search_from};
 
 const BLOCK_BITS: usize = 5;
+/// Bounds are evaluated for this many rows at a time, because computed strings are outside the memory budget.
+const SLICE_ROW_COUNT: usize = 8192;
 
 /// The encoding of the ends of intervals.
 pub(super) trait EncodedBound: EncodedTime {
@@ -20,6 +26,10 @@ pub(super) trait EncodedBound: EncodedTime {
 
     /// Returns `None` if the sum is below every value. A sum above every value is the maximum.
     fn add_offset(&self, offset: i64) -> Option<Self>;
+
+    fn encode_bounds(array: &ArrayRef, _: &StringPrefix) -> Result<Vec<Self>> {
+        Self::encode_array(array, false)
+    }
 }
 
 impl EncodedBound for i64 {
@@ -32,6 +42,13 @@ impl EncodedBound for i128 {
     fn add_offset(&self, offset: i64) -> Option<Self> {
         self.checked_add(offset.into()).or((offset > 0).then_some(Self::MAX))
     }
+
+    fn encode_bounds(array: &ArrayRef, prefix: &StringPrefix) -> Result<Vec<Self>> {
+        match array.as_string_view_opt() {
+            Some(strings) => Ok(strings.iter().map(|string| prefix.encode_string(string.unwrap_or(""))).collect()),
+            None => Self::encode_array(array, false),
+        }
+    }
 }
 
 /// The keys and closed intervals of a batch. A row that can match nothing has [`NULL_KEY_ID`].
@@ -39,14 +56,48 @@ struct Intervals<T> {
     key_ids: Vec<u32>,
     lower_bounds: Vec<T>,
     upper_bounds: Vec<T>,
+    errors: KeyErrors,
+}
+
+/// By key, the first error of a bound. It fails the join only if both inputs have that key, as in a hash join.
+type KeyErrors = HashMap<u32, DataFusionError>;
+
+/// Evaluates `bound`, and finds the keys for which it fails by bisection. Some of their rows are NULL.
+fn evaluate_or_defer(
+    bound: &Expression,
+    batch: &RecordBatch,
+    key_ids: &[u32],
+    errors: &mut KeyErrors,
+) -> Result<ArrayRef> {
+    match evaluate_to_array(bound, batch) {
+        Err(error) if key_ids.iter().all_equal() => {
+            if let Some(&key_id) = key_ids.first().filter(|&&key_id| key_id != NULL_KEY_ID) {
+                errors.entry(key_id).or_insert(error);
+            }
+            Ok(new_null_array(&bound.data_type(batch.schema_ref())?, key_ids.len()))
+        }
+        Err(_) => {
+            let (first_ids, last_ids) = key_ids.split_at(key_ids.len() / 2);
+            let first = evaluate_or_defer(bound, &batch.slice(0, first_ids.len()), first_ids, errors)?;
+            let last = evaluate_or_defer(bound, &batch.slice(first_ids.len(), last_ids.len()), last_ids, errors)?;
+            Ok(concat(&[&first, &last])?)
+        }
+        array => array,
+    }
 }
 
 impl<T: EncodedBound> Intervals<T> {
-    fn evaluate(side: &BandSide, batch: &RecordBatch, mut key_ids: Vec<u32>) -> Result<Self> {
-        let mut evaluate_bound = |expression| {
-            let array = evaluate_to_array(expression, batch)?;
-            mask_null_rows(&mut key_ids, array.logical_nulls().as_ref());
-            T::encode_array(&array, false)
+    fn evaluate(side: &BandSide, batch: &RecordBatch, mut key_ids: Vec<u32>, prefix: &StringPrefix) -> Result<Self> {
+        let mut errors = KeyErrors::new();
+        let mut evaluate_bound = |expression| -> Result<Vec<T>> {
+            let mut bounds = Vec::with_capacity(key_ids.len());
+            for key_ids in key_ids.chunks_mut(SLICE_ROW_COUNT) {
+                let rows = batch.slice(bounds.len(), key_ids.len());
+                let array = evaluate_or_defer(expression, &rows, key_ids, &mut errors)?;
+                mask_null_rows(key_ids, array.logical_nulls().as_ref());
+                bounds.extend(T::encode_bounds(&array, prefix)?);
+            }
+            Ok(bounds)
         };
         let (lower_bounds, mut upper_bounds) = (evaluate_bound(&side.lower_bound)?, evaluate_bound(&side.upper_bound)?);
         for (bound, key_id) in upper_bounds.iter_mut().zip(&mut key_ids).filter(|_| side.upper_offset != 0) {
@@ -55,7 +106,7 @@ impl<T: EncodedBound> Intervals<T> {
                 None => *key_id = NULL_KEY_ID,
             }
         }
-        Ok(Self { key_ids, lower_bounds, upper_bounds })
+        Ok(Self { key_ids, lower_bounds, upper_bounds, errors })
     }
 }
 
@@ -75,6 +126,8 @@ pub(super) struct IntervalIndex<T> {
     key_offsets: Vec<u32>,
     /// For each key, the candidates of its previous probe row, relative to the key's first entry.
     hints: Vec<(u32, u32)>,
+    prefix: StringPrefix,
+    errors: KeyErrors,
 }
 
 /// The candidates of a probe batch that have not been emitted.
@@ -86,7 +139,8 @@ pub(super) struct Candidates<T> {
 impl<T: EncodedBound> IntervalIndex<T> {
     pub fn try_new(side: &BandSide, rows: &RecordBatch) -> Result<Self> {
         let mut interner = KeyInterner::try_new(&side.keys, rows.schema_ref())?;
-        let intervals = Intervals::<T>::evaluate(side, rows, interner.intern_keys(&side.keys, rows)?)?;
+        let prefix = StringPrefix::sample_bounds(side, rows)?;
+        let intervals = Intervals::<T>::evaluate(side, rows, interner.intern_keys(&side.keys, rows)?, &prefix)?;
         let index = TimeIndex::new(&intervals.key_ids, &intervals.lower_bounds, interner.get_key_count());
         let mut entries = Vec::with_capacity(index.entries.len());
         for key_entries in index.iterate_keys() {
@@ -112,11 +166,22 @@ impl<T: EncodedBound> IntervalIndex<T> {
             interner,
             entries,
             key_offsets: index.key_offsets,
+            prefix,
+            errors: intervals.errors,
         })
     }
 
     pub fn find_candidates(&mut self, side: &BandSide, batch: &RecordBatch) -> Result<Candidates<T>> {
-        let intervals = Intervals::<T>::evaluate(side, batch, self.interner.find_keys(&side.keys, batch)?)?;
+        let intervals =
+            Intervals::<T>::evaluate(side, batch, self.interner.find_keys(&side.keys, batch)?, &self.prefix)?;
+        if let Some((_, error)) = intervals.errors.into_iter().min_by_key(|&(key_id, _)| key_id) {
+            return Err(error);
+        }
+        if !self.errors.is_empty()
+            && let Some(error) = intervals.key_ids.iter().find_map(|key_id| self.errors.remove(key_id))
+        {
+            return Err(error);
+        }
         let mut rows = Vec::new();
         for (row_index, &key_id) in intervals.key_ids.iter().enumerate() {
             let Some(hint) = self.hints.get_mut(key_id as usize) else { continue };

@@ -9,6 +9,7 @@ mod aggregate;
 mod index;
 mod operator;
 mod run;
+mod string_prefix;
 
 pub use aggregate::{
     BandAggregate, BandBound, BandBounds, BandCall, BandCells, BandMode, BandSpecification, CellOutput, ReadCellOutput,

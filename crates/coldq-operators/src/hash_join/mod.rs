@@ -37,7 +37,7 @@ use self::runtime_filters::RuntimeFilters;
 pub(crate) use self::runtime_filters::replace_source_scan;
 use self::shared_input::{SharedInput, find_pipeline_leaf, read_shared_input, replace_leaf};
 use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input, get_memory_share};
-use crate::spilled_partitions::{SpilledPartition, spill_partitions};
+use crate::spilled_partitions::{SpilledPartition, choose_next_depth, spill_partitions};
 
 const HASH_TABLE_BYTES_PER_ROW: usize = 48;
 /// The share of the pool for a build partition that is joined while the operators of the probe side still run.
@@ -109,12 +109,6 @@ fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStrea
 fn replace_inputs(join: &Plan, children: Vec<Plan>) -> Result<Plan> {
     // Without the reset, every copy of the join would share the hash table of the first partition.
     replace_children(join, children)?.reset_state()
-}
-
-/// `partition` is a part of `byte_count` bytes.
-fn choose_next_depth(depth: u64, partition: &SpilledPartition, byte_count: usize) -> u64 {
-    // Partitioning again would not divide the key that fills this partition.
-    if 2 * partition.byte_count > byte_count { MAX_SPILL_DEPTH } else { depth + 1 }
 }
 
 /// Joins each partition of the input of a self-join with itself.

@@ -21,7 +21,10 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::empty::EmptyExec;
 
 use crate::columns::get_column_indices;
-use crate::cost::{AGGREGATE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
+use crate::cost::{
+    AGGREGATE_SECONDS_PER_ROW, JOIN_PROBE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, estimate_row_bytes,
+    estimate_transfer_seconds,
+};
 use crate::distribute::aggregate::{AggregateSize, create_aggregate};
 use crate::distribute::cell_join::MIN_CELL_JOIN_BYTES;
 use crate::distribute::cells::{
@@ -34,6 +37,7 @@ use crate::distribute::union::relabel_fragment;
 use crate::distribute::{Distributor, RequiredProperties};
 use crate::physical::band::BandAggregation;
 use crate::row_pipeline::{RowPipeline, list_columns, project_columns, substitute_all};
+use crate::statistics::has_disjoint_intervals;
 use crate::time_bounds::split_shift;
 
 /// For finding the slots, and again for each call.
@@ -41,6 +45,8 @@ const SECONDS_PER_LEFT_ROW: f64 = 120e-9;
 const SECONDS_PER_RIGHT_ROW: f64 = 8e-9;
 /// Cells overlap if a band has at most this fraction of the mean duration of the most frequent key's cells.
 const MAX_OVERLAP_FRACTION: f64 = 0.2;
+/// The segments of fewer left rows take too little time to risk an underestimate of their pairs.
+const MIN_COSTLY_ROW_COUNT: f64 = 200_000.0;
 /// States are merged before their exchange if a task has this many for each group.
 const MIN_STATES_PER_GROUP: f64 = 2.0;
 
@@ -62,6 +68,9 @@ struct States {
 
 fn estimate_band_seconds(band: &BandAggregation, [left_row_count, right_row_count]: [f64; 2]) -> f64 {
     let step_count = 1.0 + band.specification.calls.len() as f64;
+    if band.specification.equi_join_build_side.is_some() {
+        return (left_row_count + right_row_count) * (JOIN_PROBE_SECONDS_PER_ROW + step_count * SECONDS_PER_RIGHT_ROW);
+    }
     step_count * (left_row_count * SECONDS_PER_LEFT_ROW + right_row_count * SECONDS_PER_RIGHT_ROW)
 }
 
@@ -115,20 +124,35 @@ impl Distributor {
         node: &AggregateExec,
         required: RequiredProperties,
     ) -> Result<Option<Relation>> {
-        let (mut bands, mut max_seconds) = (BandAggregation::list_choices(node)?, f64::INFINITY);
+        let (mut bands, mut max_seconds) = (BandAggregation::list_choices(node)?, None);
         let pipeline = RowPipeline::decompose(node.input())?;
         if bands.is_empty()
             && let Some(pair_count) = self.estimator.estimate_many_to_many_pairs(&pipeline.source)?
         {
             bands = BandAggregation::list_equi_join_choices(node, pipeline)?;
-            max_seconds = pair_count * AGGREGATE_SECONDS_PER_ROW;
+            max_seconds = Some(pair_count * AGGREGATE_SECONDS_PER_ROW);
         }
         let mut choices = Vec::new();
-        for band in bands {
+        for mut band in bands {
             let [left, right] = band.get_inputs(&band.join).map(|input| self.estimator.estimate_row_count(&input));
-            choices.push(([left?, right?], band));
+            let row_counts = [left?, right?];
+            if let Some(max_seconds) = max_seconds {
+                let build_side = usize::from(row_counts[1] < row_counts[0]);
+                // `pair_count` is a high estimate, so it is compared with the higher cost of a general band.
+                // States with strings need the left input in memory. A hash join holds only the smaller one.
+                if estimate_band_seconds(&band, row_counts) > max_seconds
+                    || !band.specification.thresholds.is_empty()
+                    || (build_side == 1 && band.specification.has_variable_states()?)
+                {
+                    continue;
+                }
+                Arc::make_mut(&mut band.specification).equi_join_build_side = Some(build_side);
+            }
+            let aggregation = Aggregation { node, inputs: band.get_inputs(&band.join), band, row_counts };
+            if !self.has_few_pairs(&aggregation)? {
+                choices.push((row_counts, aggregation.band));
+            }
         }
-        choices.retain(|(row_counts, band)| estimate_band_seconds(band, *row_counts) <= max_seconds);
         // Cells need a right time.
         if choices.iter().any(|(_, band)| band.specification.right_bounds.is_none()) {
             choices.retain(|(_, band)| band.specification.right_bounds.is_none());
@@ -166,6 +190,18 @@ impl Distributor {
             fragments.push(self.merge_partial_states(node, states, &size, required)?);
         }
         Ok(Some(Relation { fragments }))
+    }
+
+    /// True if a left row has at most one interval, or fewer matches than segments. Each of those costs more than a pair.
+    fn has_few_pairs(&mut self, aggregation: &Aggregation<'_>) -> Result<bool> {
+        let (specification, right) = (&aggregation.band.specification, &aggregation.inputs[1]);
+        if specification.thresholds.is_empty() || aggregation.row_counts[0] < MIN_COSTLY_ROW_COUNT {
+            return has_disjoint_intervals(specification, right);
+        }
+        let Some((_, shifts)) = aggregation.find_fixed_shifts() else { return Ok(false) };
+        let match_count =
+            self.estimator.estimate_rows_per_band(specification, right, shifts.last.abs_diff(shifts.first))?;
+        Ok(match_count < aggregation.count_segments())
     }
 
     /// Distributes `join`, and replaces its operator. Any division of the pairs is right for their partial states.

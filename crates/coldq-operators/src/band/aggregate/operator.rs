@@ -55,6 +55,8 @@ pub struct BandSpecification {
     pub calls: Vec<BandCall>,
     /// True if a left row without a match gets the states of one right row of NULLs, as in a left join.
     pub pads_unmatched_rows: bool,
+    /// Set if equal keys imply the band, and there are no thresholds: the input (0 is left) that is expected to be the smaller.
+    pub equi_join_build_side: Option<usize>,
 }
 
 impl BandSpecification {
@@ -138,6 +140,7 @@ struct AggregateRecord {
     /// Each call's, if it has one.
     guards: Vec<EncodedExpressions>,
     pads_unmatched_rows: bool,
+    equi_join_build_side: Option<usize>,
     mode: ModeRecord,
 }
 
@@ -197,6 +200,7 @@ impl Operator for BandAggregate {
                 .transpose()?,
             calls: specification.calls.iter().map(encode_call).try_collect()?,
             pads_unmatched_rows: specification.pads_unmatched_rows,
+            equi_join_build_side: specification.equi_join_build_side,
             mode: match &self.mode {
                 BandMode::Complete => ModeRecord::Complete,
                 BandMode::Cell(cells) => ModeRecord::Cell {
@@ -228,6 +232,7 @@ impl Operator for BandAggregate {
                 .transpose()?,
             calls: record.calls.iter().map(decode_call).try_collect()?,
             pads_unmatched_rows: record.pads_unmatched_rows,
+            equi_join_build_side: record.equi_join_build_side,
             right_schema,
         };
         let output_schema = specification.create_output_schema(&left_schema)?;

@@ -7,7 +7,7 @@ use coldq_fragment::evaluate_to_array;
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray, UInt32Array,
 };
-use datafusion::arrow::compute::{concat, take_arrays};
+use datafusion::arrow::compute::{concat, take_arrays, take_record_batch};
 use datafusion::arrow::datatypes::{Int64Type, Schema};
 use datafusion::common::exec_err;
 use datafusion::error::Result;
@@ -106,7 +106,7 @@ impl Prober {
 
     pub fn probe_batch(&mut self, rows: &RecordBatch) -> Result<Vec<OutputBatch>> {
         let BandAggregate { specification, mode, .. } = self.operator.clone();
-        let key_ids = self.slots.interner.find_keys(&specification.left_keys, rows)?;
+        let key_ids = self.slots.find_keys(0, &specification.left_keys, rows)?;
         let (bands, mut selection) = (specification.bounds.evaluate_bands(rows)?, Selection::default());
         match &mode {
             BandMode::Complete if !specification.thresholds.is_empty() => {
@@ -140,27 +140,49 @@ impl Prober {
 
     /// Selects each row once for every segment of its band that has right rows. The flags of a padded row are NULL.
     fn select_segments(&mut self, rows: &RecordBatch, key_ids: &[u32], bands: &Bands) -> Result<Selection> {
-        let specification = Arc::clone(&self.operator.specification);
-        let thresholds: Vec<_> =
-            specification.thresholds.iter().map(|bound| bound.evaluate_times(rows)).try_collect()?;
-        let (mut selection, mut first_times) = (Selection::default(), Vec::new());
-        for (row_index, &key_id, &[band_first, band_last]) in izip!(0.., key_ids, &bands.ends) {
-            let (earlier_count, mut next_first) = (first_times.len(), Some(band_first));
-            while let Some(first) = next_first {
-                let times = thresholds.iter().filter_map(|times| i64::try_from(times[row_index as usize]?).ok());
-                next_first = times.filter(|&time| first < time && time <= band_last).min();
-                let slots = self.find_matches(key_id, [first, next_first.map_or(band_last, |time| time - 1)]);
-                first_times.extend(slots.is_some().then_some(Some(first)));
-                selection.add_row(row_index, slots);
-            }
-            if first_times.len() == earlier_count && self.find_padding(key_id, [band_first, band_last]).is_some() {
-                first_times.push(None);
-                selection.add_row(row_index, Some(PADDING_SLOTS));
+        // Most rows of a sparse band have no match, and must not pay for each threshold.
+        let (mut row_indices, mut has_matches) = (Vec::<u32>::new(), Vec::<bool>::new());
+        for (row_index, &key_id, &band) in izip!(0.., key_ids, &bands.ends) {
+            let has_match = self.find_matches(key_id, band).is_some();
+            if has_match || self.find_padding(key_id, band).is_some() {
+                row_indices.push(row_index);
+                has_matches.push(has_match);
             }
         }
+        let matched_indices =
+            izip!(&row_indices, &has_matches).filter_map(|(&index, has_match)| has_match.then_some(index));
+        let matched_rows = take_record_batch(rows, &UInt32Array::from_iter_values(matched_indices))?;
+        let thresholds = self.operator.specification.thresholds.iter();
+        let thresholds: Vec<Vec<Option<i128>>> =
+            thresholds.map(|bound| bound.evaluate_times(&matched_rows)).try_collect()?;
+        // For each selected segment, its index in `matched_rows` and its first time.
+        let (mut selection, mut segments) = (Selection::default(), Vec::<Option<(usize, i64)>>::new());
+        let (mut matched_index, mut first_times) = (0_usize, Vec::<i64>::new());
+        for (row_index, has_match) in izip!(row_indices, has_matches) {
+            if !has_match {
+                segments.push(None);
+                selection.add_row(row_index, Some(PADDING_SLOTS));
+                continue;
+            }
+            let (key_id, [band_first, band_last]) = (key_ids[row_index as usize], bands.ends[row_index as usize]);
+            let times = thresholds.iter().filter_map(|times| i64::try_from(times[matched_index]?).ok());
+            first_times.clear();
+            first_times.push(band_first);
+            first_times.extend(times.filter(|&time| band_first < time && time <= band_last));
+            first_times.sort_unstable();
+            first_times.dedup();
+            for (index, &first) in first_times.iter().enumerate() {
+                let last = first_times.get(index + 1).map_or(band_last, |time| time - 1);
+                let slots = self.find_matches(key_id, [first, last]);
+                segments.extend(slots.is_some().then_some(Some((matched_index, first))));
+                selection.add_row(row_index, slots);
+            }
+            matched_index += 1;
+        }
         let compare_segments = |times: &Vec<Option<i128>>| {
-            let segments = std::iter::zip(&first_times, &selection.row_indices);
-            let flags = segments.map(|(&first, &row_index)| Some(i128::from(first?) >= times[row_index as usize]?));
+            let flags = segments
+                .iter()
+                .map(|segment| segment.and_then(|(index, first)| Some(i128::from(first) >= times[index]?)));
             Arc::new(flags.collect::<BooleanArray>()) as ArrayRef
         };
         selection.flags = thresholds.iter().map(compare_segments).collect();

@@ -6,12 +6,15 @@
 //! | The left one fits | the ends of the bands | the left rows |
 //! | Otherwise | the same | one chunk of left rows for each pass over the buffered right rows |
 //!
+//! An equi-join has one slot for each key of its smaller input. If that input does not fit, both are partitioned to disk by
+//! their keys, as in a hash join. Only a partition that one key fills takes several passes.
+//!
 //! The size of a string's state is known only once it exists. A pass with such states has several rounds: whenever they fill
 //! their share of memory, it emits them as partial states, and continues with empty slots.
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Operator, Plan, evaluate_to_array};
+use coldq_fragment::{BatchStream, Expression, Operator, Plan, evaluate_to_array};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
@@ -29,7 +32,8 @@ use crate::batch_buffer::BatchBuffer;
 use crate::batches::{compact_batch, split_into_batches};
 use crate::get_slice_memory_size;
 use crate::key_interner::KeyInterner;
-use crate::spill::{MemoryBudget, get_memory_share};
+use crate::spill::{MAX_SPILL_DEPTH, MemoryBudget, get_memory_share};
+use crate::spilled_partitions::{SpilledPartition, choose_next_depth, spill_partitions};
 use crate::time_encoding::EncodedTime;
 
 /// The peak bytes of a slot without its states.
@@ -68,6 +72,31 @@ impl Input {
         Ok(())
     }
 
+    /// Reads rows while `budget` suffices for them, and for `bytes_per_key` for each distinct value of `keys`. Returns
+    /// those values, and the identifier of each row's.
+    async fn read_keys(
+        &mut self,
+        keys: &[Expression],
+        bytes_per_key: usize,
+        budget: &mut MemoryBudget,
+    ) -> Result<(KeyInterner, Vec<u32>)> {
+        let (mut interner, mut key_ids, mut row_bytes) = (KeyInterner::try_new(keys, &self.schema)?, Vec::new(), 0);
+        while let Some(remaining_batches) = &mut self.remaining_batches {
+            let Some(batch) = remaining_batches.try_next().await? else {
+                self.remaining_batches = None;
+                break;
+            };
+            key_ids.extend(interner.intern_keys(keys, &batch)?);
+            row_bytes += get_slice_memory_size(&batch)? + 2 * size_of::<u32>() * batch.num_rows();
+            self.batches.push(compact_batch(batch)?);
+            self.byte_count = row_bytes + interner.get_memory_size() + interner.get_key_count() * bytes_per_key;
+            if !budget.try_resize(self.byte_count) {
+                break;
+            }
+        }
+        Ok((interner, key_ids))
+    }
+
     fn is_complete(&self) -> bool {
         self.remaining_batches.is_none()
     }
@@ -90,7 +119,19 @@ struct Run {
     right_rows: Option<BatchBuffer>,
     /// The memory for the strings in the states, or 0 if all states have a fixed size.
     variable_state_bytes: usize,
+    /// Set for an equi-join.
+    partitions: Option<Partitions>,
     context: Arc<TaskContext>,
+}
+
+/// The division of an equi-join's inputs.
+struct Partitions {
+    /// The smaller of the current inputs.
+    build_side: usize,
+    /// How often the current inputs have been partitioned.
+    depth: u64,
+    /// The left rows, the right rows and the depth of the partitions that follow.
+    pending: Vec<([SpilledPartition; 2], u64)>,
 }
 
 /// The aggregation of one chunk of left rows.
@@ -151,7 +192,11 @@ pub(super) fn aggregate_bands(
         true => get_memory_share(&context, VARIABLE_STATE_MEMORY_DIVISOR),
         false => 0,
     };
-    let run = Run { operator: operator.clone(), left, right, right_rows: None, variable_state_bytes, context };
+    let build_side =
+        operator.specification.equi_join_build_side.filter(|_| matches!(operator.mode, BandMode::Complete));
+    let partitions = build_side.map(|build_side| Partitions { build_side, depth: 0, pending: Vec::new() });
+    let run =
+        Run { operator: operator.clone(), left, right, right_rows: None, variable_state_bytes, partitions, context };
     let outputs = stream::try_unfold((run, None), |(mut run, round)| async move {
         let step = run.run_step(round).await?;
         Result::<_>::Ok(step.map(|(batches, round)| (stream::iter(batches).map(Ok), (run, Some(round)))))
@@ -176,17 +221,65 @@ impl Run {
                 slots.start_round();
                 return self.run_round(current.pass, slots, None).await.map(Some);
             }
-            if self.left.is_complete() {
+            self.right_rows = current.pass.right_copy.take().or(self.right_rows.take());
+            if self.left.is_complete() && !self.open_next_partition() {
                 return Ok(None);
             }
-            self.right_rows = current.pass.right_copy.take().or(self.right_rows.take());
         }
         self.start_pass().await.map(Some)
     }
 
-    /// Returns the summaries of the first round, and that round.
-    async fn start_pass(&mut self) -> Result<(Vec<OutputBatch>, Round)> {
-        let mut budget = MemoryBudget::new(BandAggregate::NAME, &self.context).deduct_bytes(self.variable_state_bytes);
+    /// Replaces the inputs, and returns false if no partition is pending.
+    fn open_next_partition(&mut self) -> bool {
+        let Some(partitions) = &mut self.partitions else { return false };
+        let Some(([left, right], depth)) = partitions.pending.pop() else { return false };
+        (partitions.build_side, partitions.depth) = (usize::from(right.byte_count < left.byte_count), depth);
+        (self.left.remaining_batches, self.right.remaining_batches) =
+            (Some(left.read_batches()), Some(right.read_batches()));
+        self.right_rows = None;
+        true
+    }
+
+    /// Reads the smaller input of an equi-join, or of its next partition that fits. Returns the slots, and true if they are
+    /// those of the right input.
+    async fn read_equi_join_inputs(&mut self, budget: &mut MemoryBudget) -> Result<(Slots, bool)> {
+        let specification = Arc::clone(&self.operator.specification);
+        let keys = [&specification.left_keys, &specification.right_keys];
+        let bytes_per_key = BYTES_PER_STATE_COLUMN * (1 + specification.list_state_fields()?.len());
+        loop {
+            let partitions = self.partitions.as_mut().expect("an equi-join has partitions");
+            let (depth, inputs) = (partitions.depth, [&mut self.left, &mut self.right]);
+            // Only left rows allow several passes or rounds.
+            let may_spill = depth < MAX_SPILL_DEPTH;
+            let side = if may_spill && self.variable_state_bytes == 0 { partitions.build_side } else { 0 };
+            let (interner, key_ids) = inputs[side].read_keys(keys[side], bytes_per_key, budget).await?;
+            if inputs[side].is_complete() || !may_spill {
+                return Ok((Slots::from_keys(interner, side, key_ids), side == 1));
+            }
+            drop((interner, key_ids));
+            let mut spilled = [Vec::new(), Vec::new()];
+            for side in [side, 1 - side] {
+                let (batches, schema) = (inputs[side].take_all_rows(), Arc::clone(&inputs[side].schema));
+                spilled[side] = spill_partitions(batches, schema, keys[side], depth, &self.context).await?;
+                budget.release_bytes(usize::MAX);
+            }
+            let byte_counts = spilled.each_ref().map(|side| side.iter().map(|partition| partition.byte_count).sum());
+            let [left, right] = spilled;
+            partitions.pending.extend(std::iter::zip(left, right).map(|(left, right)| {
+                // The smaller input is indexed, so a key that is frequent in only one needs no passes.
+                let next_depth = choose_next_depth(depth, &left, byte_counts[0]).min(choose_next_depth(
+                    depth,
+                    &right,
+                    byte_counts[1],
+                ));
+                ([left, right], next_depth)
+            }));
+            self.open_next_partition();
+        }
+    }
+
+    /// Reads the next chunk of left rows, or all right rows. Returns the slots, and true if they are those of the right input.
+    async fn read_band_inputs(&mut self, budget: &mut MemoryBudget) -> Result<(Slots, bool)> {
         let is_first = self.right_rows.is_none();
         // Streamed left rows allow only one round.
         let mut may_index_right = is_first && self.variable_state_bytes == 0;
@@ -215,7 +308,17 @@ impl Run {
             }
         }
         let indexes_right = is_first && self.right.is_complete();
-        let slots = if indexes_right { self.create_right_slots()? } else { self.create_left_slots()? };
+        Ok((if indexes_right { self.create_right_slots()? } else { self.create_left_slots()? }, indexes_right))
+    }
+
+    /// Returns the summaries of the first round, and that round.
+    async fn start_pass(&mut self) -> Result<(Vec<OutputBatch>, Round)> {
+        let mut budget = MemoryBudget::new(BandAggregate::NAME, &self.context).deduct_bytes(self.variable_state_bytes);
+        let (slots, indexes_right) = match self.partitions {
+            Some(_) => self.read_equi_join_inputs(&mut budget).await?,
+            None => self.read_band_inputs(&mut budget).await?,
+        };
+        let is_first = self.right_rows.is_none();
         let byte_count = self.left.byte_count + self.right.byte_count;
         let streamed_rows = indexes_right.then(|| self.left.take_all_rows());
         self.left.byte_count = 0;

@@ -56,8 +56,18 @@ struct Cursor {
 
 const UNUSED_CURSOR: Cursor = Cursor { first: 1, last: 0, earliest_time: i64::MAX, slot: 0 };
 
+/// The keys of the buffered input of an equi-join, which need no second look-up.
+struct BuildKeys {
+    side: usize,
+    key_ids: Vec<u32>,
+    /// The rows that this round has read.
+    read_count: usize,
+}
+
 pub(super) struct Slots {
     pub interner: KeyInterner,
+    /// Set for an equi-join. Key `k` then has only slot `k + 1`, which is in all its bands, and the three vectors below are empty.
+    build_keys: Option<BuildKeys>,
     /// The slots of key `k` are `key_offsets[k]..key_offsets[k + 1]`.
     key_offsets: Vec<u32>,
     /// The first time of each slot. That of a key's first slot is `i64::MIN`.
@@ -86,6 +96,7 @@ impl Slots {
         let (cursors, has_rows) = (vec![UNUSED_CURSOR; key_count], vec![false; start_times.len()]);
         Self {
             interner,
+            build_keys: None,
             key_offsets,
             start_times,
             cursors,
@@ -96,8 +107,34 @@ impl Slots {
         }
     }
 
+    /// Gives each key one slot, for an equi-join. `key_ids` are those of the rows of input `side`.
+    pub fn from_keys(interner: KeyInterner, side: usize, key_ids: Vec<u32>) -> Self {
+        Self {
+            has_rows: vec![false; PADDING_SLOTS.len() + interner.get_key_count()],
+            interner,
+            build_keys: Some(BuildKeys { side, key_ids, read_count: 0 }),
+            key_offsets: Vec::new(),
+            start_times: Vec::new(),
+            cursors: Vec::new(),
+            has_earlier_rows: Vec::new(),
+            errors: BTreeMap::new(),
+            summary_keys: Vec::new(),
+        }
+    }
+
+    /// Returns the identifiers of `keys` in the next `rows` of input `side`, where 0 is the left one.
+    pub fn find_keys(&mut self, side: usize, keys: &[Expression], rows: &RecordBatch) -> Result<Vec<u32>> {
+        let Some(build) = self.build_keys.as_mut().filter(|build| build.side == side) else {
+            return self.interner.find_keys(keys, rows);
+        };
+        let key_ids = build.key_ids[build.read_count..][..rows.num_rows()].to_vec();
+        build.read_count += rows.num_rows();
+        Ok(key_ids)
+    }
+
     /// Prepares for more right rows, after the states of those so far have been emitted.
     pub fn start_round(&mut self) {
+        self.build_keys.iter_mut().for_each(|build| build.read_count = 0);
         self.has_earlier_rows.resize(self.has_rows.len(), false);
         for (has_earlier_rows, has_rows) in std::iter::zip(&mut self.has_earlier_rows, &mut self.has_rows) {
             *has_earlier_rows |= std::mem::take(has_rows);
@@ -119,6 +156,9 @@ impl Slots {
     #[inline]
     pub fn find_slots(&self, key_id: u32, [first, last]: [i64; 2], hints: &mut [[u32; 2]]) -> Range<u32> {
         let Some(hint) = hints.get_mut(key_id as usize).filter(|_| first <= last) else { return 0..0 };
+        if self.build_keys.is_some() {
+            return PADDING_SLOTS.end + key_id..PADDING_SLOTS.end + key_id + 1;
+        }
         let slots = self.get_key_slots(key_id);
         let times = &self.start_times[slots.start as usize..slots.end as usize];
         hint[0] = search_from(times, hint[0] as usize, |&time| time < first) as u32;
@@ -145,6 +185,11 @@ impl Slots {
 
     /// Returns each row's slot, and the rows that are the first of their keys.
     fn assign_rows(&mut self, key_ids: &[u32], times: &[i64]) -> (Vec<usize>, Vec<u32>) {
+        if self.build_keys.is_some() {
+            let slots = key_ids.iter().map(|&key_id| (PADDING_SLOTS.end + key_id) as usize).collect_vec();
+            slots.iter().for_each(|&slot| self.has_rows[slot] = true);
+            return (slots, Vec::new());
+        }
         while self.cursors.len() < self.interner.get_key_count() {
             self.cursors.push(UNUSED_CURSOR);
             self.start_times.push(i64::MIN);
@@ -202,7 +247,7 @@ impl SlotAccumulator {
         let (keys, time) = self.operator.get_right_columns();
         let mut key_ids = match self.has_summaries {
             true => self.slots.interner.intern_keys(&keys, &rows)?,
-            false => self.slots.interner.find_keys(&keys, &rows)?,
+            false => self.slots.find_keys(1, &keys, &rows)?,
         };
         if let Some(bounds) = &Arc::clone(&self.operator.specification).right_bounds {
             return self.add_intervals(&rows, &key_ids, bounds);

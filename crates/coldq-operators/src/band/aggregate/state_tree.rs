@@ -51,6 +51,10 @@ impl StateTree {
     /// Returns one state for each range of leaves. Ascending ranges take amortized constant time, because they share their
     /// upper nodes. Others take logarithmic time.
     pub fn merge_ranges(&mut self, ranges: Vec<Range<u32>>) -> Result<States> {
+        if ranges.iter().all(|range| range.len() == 1) {
+            let leaves = UInt32Array::from_iter_values(ranges.iter().map(|range| range.start));
+            return self.levels[0].iter().map(|columns| Ok(take_arrays(columns, &leaves, None)?)).collect();
+        }
         self.merge_level_ranges(0, ranges)
     }
 

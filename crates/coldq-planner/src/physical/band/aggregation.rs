@@ -378,6 +378,7 @@ impl BandAggregation {
             right_bounds,
             calls: Vec::new(),
             pads_unmatched_rows,
+            equi_join_build_side: None,
         };
         let flags =
             list_columns(&*specification.create_output_schema(left_schema)?).split_off(left_schema.fields().len());

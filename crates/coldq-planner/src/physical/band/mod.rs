@@ -64,16 +64,18 @@ fn parse_inequalities(conjunct_index: Option<usize>, conjunct: &Expression, filt
         Operator::Gt | Operator::GtEq => (binary.right(), binary.left()),
         _ => return Vec::new(),
     };
-    let create_inequality = |conjunct_index, lower: &Expression, upper: &Expression, upper_offset| {
+    let create_inequality = |conjunct_index: Option<usize>, lower: &Expression, upper: &Expression, upper_offset| {
         let data_type = lower.data_type(filter.schema()).ok()?;
-        let is_ordered = fits_in_i64(&data_type) || matches!(data_type, DataType::Decimal128(..));
+        let is_ordered = fits_in_i64(&data_type) || matches!(data_type, DataType::Decimal128(..) | DataType::Utf8View);
         let has_supported_type = is_ordered && upper.data_type(filter.schema()).ok()? == data_type;
         let ((lower_side, lower), (upper_side, upper)) = (bind_operand(lower, filter)?, bind_operand(upper, filter)?);
+        // The operator compares only a part of each string, so the conjunct must test its candidates.
+        let is_exact = !data_type.is_string();
         (has_supported_type && lower_side != upper_side).then_some(Inequality {
-            conjunct_index,
+            conjunct_index: conjunct_index.filter(|_| is_exact),
             lower,
             upper,
-            upper_offset,
+            upper_offset: if is_exact { upper_offset } else { 0 },
             upper_side,
             data_type,
         })
@@ -114,8 +116,13 @@ pub(crate) fn detect_band_join(join: &Plan) -> Result<Option<BandJoin>> {
         inequalities.partition(|inequality| inequality.upper_side == 0);
     // Both inequalities need one encoding, and that of 64 bits is the fastest.
     let pairs = left_bounded.iter().cartesian_product(&right_bounded);
+    let pairs = pairs.filter(|(left, right)| left.data_type.is_string() == right.data_type.is_string());
     let Some((left, right)) = pairs.max_by_key(|(left, right)| {
-        (count_short_intervals(left, right), fits_in_i64(&left.data_type) && fits_in_i64(&right.data_type))
+        (
+            !left.data_type.is_string(),
+            count_short_intervals(left, right),
+            fits_in_i64(&left.data_type) && fits_in_i64(&right.data_type),
+        )
     }) else {
         return Ok(None);
     };
