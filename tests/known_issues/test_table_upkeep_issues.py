@@ -160,3 +160,18 @@ def test_restore_to_before_the_sorting_keeps_a_promoted_day(cloud):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a DELETE's own reads are checked only in its catalog")
 def test_deletion_checks_the_input_of_an_inlined_definition_in_another_catalog(catalogs):  # noqa: F811
     check_deletion_beside_write(catalogs, separator="", changes_input=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record and no file has the deleted rows' times")
+def test_later_day_needs_no_decision_if_deleted_rows_have_no_remembered_range(cloud):
+    """`seconds` stands for a `BIGINT` `ts`, of which the previous release remembered no range."""
+    table, start_seconds = Table(cloud), 1_767_605_400
+    for day in (0, 1):
+        table.put_file(f"{day}.parquet", id=[day], seconds=[start_seconds + day * 86_400])
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 0")
+    table.delete_file("0.parquet")
+    table.optimize_files("--sort-by", "seconds")
+    table.refresh_files("--day-column", "seconds")
+    table.put_file("2.parquet", id=[2], seconds=[start_seconds + 2 * 86_400])
+    assert table.add_files(check=False).returncode == 0
