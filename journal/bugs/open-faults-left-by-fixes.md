@@ -21,11 +21,8 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 
 | Finder | Symptom | Cause | Test file |
 |---|---|---|---|
-| The model that tested that fix, FXL3 | An analyst sees an overdue query of the writer functions as running, and `result` gives 403 | The template lets analysts store only the outcomes of the shared functions' IDs, and the client reports a timeout only after storing it. By reading, 15 of 16 IDs of earlier releases are denied too | `test_overdue_query_issues.py` |
 | The model that tested that fix, [FXJ4](bands-list-pairs-or-exhaust-memory.md) | A band aggregate's bound fails in a row whose key has no match | `band/aggregate/bounds.rs` evaluates the bounds of all rows | `test_join_condition_issues.py` |
 | The model that tested that fix, [FXJ2](asof-chains-overflow-and-exhaust-memory.md) | An ASOF join with `<>` on computed floats or decimals of few values is slow. The 5 to 10 times the CPU time were measured on a `BIGINT`, when it had the same plan | `binder/asof.rs` chooses the search of changes by type if the value has no distinct count | the same; it checks the plan |
-| The model that tested that fix, FXK2 | `COPY` and catalog commits repeat a 507 until their timeout, and a commit's outcome is unknown | A single 507 is `Transient`, so `conditional_create.rs` sets `may_be_stored`. Neither `versions/commit.rs` nor `write/export_requests.rs` limits its retries | `test_full_store_issues.py`, for a commit |
-| The model that tested that fix, FXK3 | With the launching client's clock 40 s ahead and `--timeout 25s`, a query succeeded at about 54 s | `align_clock` in `coldq-runtime/src/platform.rs` takes that client's offset as a candidate, although the reader's clock and the store's agree | None yet: the reproduction depends on timing |
 
 ## Without a strict test
 

@@ -34,13 +34,13 @@ impl Creation {
 
 #[derive(Debug)]
 pub struct CreationFailure {
-    /// Its kind is `Conflict` if the PUT failed and the key is missing.
+    /// Its kind is `Conflict` if a PUT may have taken effect, and the key is missing.
     pub error: CloudError,
     /// False if no PUT can have taken effect.
     pub may_be_stored: bool,
 }
 
-/// Repeats the attempt while `should_retry` returns true, unless the store rejects the PUT.
+/// Repeats the attempt while `should_retry` returns true, unless the store rejects the PUT or stays full.
 pub async fn create_with_retries(
     store: &(impl ObjectStore + ?Sized),
     location: &ObjectLocation,
@@ -63,18 +63,19 @@ where
     Put: Future<Output = Result<String, CloudError>>,
     Get: Future<Output = Result<GetOutput, CloudError>>,
 {
-    let mut may_be_stored = false;
+    let (mut may_be_stored, start_time) = (false, Instant::now());
     loop {
         let mut error = match send_put().await {
             Ok(etag) => return Ok(Creation::Confirmed { etag }),
-            Err(error) => error,
+            Err(error) => error.reject_if_store_stays_full(start_time),
         };
         let is_rejected = error.kind == CloudErrorKind::Rejected;
-        may_be_stored |= !is_rejected && !error.is_without_effect();
-        if may_be_stored {
+        may_be_stored |= !is_rejected && !error.is_without_effect() && !error.is_store_full();
+        // A full store may refuse a PUT before it checks the condition.
+        if may_be_stored || error.is_store_full() {
             match send_get().await {
                 Ok(stored) => return Ok(Creation::Found(stored)),
-                Err(_) if is_rejected => {}
+                Err(_) if is_rejected || !may_be_stored => {}
                 Err(read_error) if read_error.kind == CloudErrorKind::NotFound => error.kind = CloudErrorKind::Conflict,
                 Err(read_error) => error = read_error,
             }
@@ -97,7 +98,9 @@ pub(crate) async fn create_with_default_retries(
     let start_time = Instant::now();
     // The store has already repeated a PUT without effect.
     let should_retry = |CreationFailure { error, may_be_stored }: &CreationFailure| {
-        *may_be_stored && error.is_retryable() && start_time.elapsed() < RetryPolicy::default().get_timeout(error)
+        (*may_be_stored || error.is_store_full())
+            && error.is_retryable()
+            && start_time.elapsed() < RetryPolicy::default().get_timeout(error)
     };
     create_with_retries(store, location, chunks, range, should_retry).await.map_err(|failure| failure.error)
 }

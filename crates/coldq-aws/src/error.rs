@@ -1,5 +1,12 @@
 //! Errors of S3 and Lambda requests, classified by what the caller can do next.
 
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Outlasts the deletion of an ended query's scratch. The query then fails, which frees its own.
+const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CloudErrorKind {
     /// The key or the multipart upload does not exist. A missing bucket or function is `Rejected`.
@@ -50,6 +57,16 @@ impl CloudError {
     /// Returns true for 507, which only S3-compatible stores send. The write had no effect.
     pub fn is_store_full(&self) -> bool {
         self.status_code == Some(507)
+    }
+
+    /// Returns true if a write that has failed in this way may have taken effect, or may still do so.
+    pub fn is_ambiguous(&self) -> bool {
+        self.kind == CloudErrorKind::Transient && !self.is_store_full()
+    }
+
+    /// Makes a 507 final if the request's first attempt started [`FULL_STORE_TIMEOUT`] or longer before.
+    pub fn reject_if_store_stays_full(self, start_time: Instant) -> Self {
+        if start_time.elapsed() >= FULL_STORE_TIMEOUT { self.reject_if_store_full() } else { self }
     }
 
     /// Makes a 507 final after its retries, so that the query fails and frees its scratch instead of repeating its tasks.

@@ -190,7 +190,7 @@ impl HedgingStore {
                 Some(result) = attempts.next() => match result {
                     Err(error) if error.is_retryable() || error.kind == CloudErrorKind::Rejected => {
                         // The caller must know whether any attempt may have taken effect, and a refusal says that none has.
-                        let is_ambiguous = |error: &CloudError| error.is_retryable() && !error.is_without_effect();
+                        let is_ambiguous = |error: &CloudError| error.is_retryable() && !error.is_without_effect() && !error.is_store_full();
                         let error = earlier_error.take().filter(is_ambiguous).unwrap_or(error);
                         if attempts.is_empty() {
                             // A prompt error, such as a 503, is no reason to send more.

@@ -128,7 +128,8 @@ impl ClientError {
 
     pub(crate) fn get_failure_kind(&self) -> FailureKind {
         match self {
-            Self::Failed { failure, .. } | Self::Runtime(RuntimeError::Failed(failure)) => failure.kind,
+            Self::Failed { failure, .. }
+            | Self::Runtime(RuntimeError::Failed(failure) | RuntimeError::TimeoutNotStored(failure)) => failure.kind,
             Self::UnfinishedRefresh { cause, .. } => cause.get_failure_kind(),
             Self::CostLimit { .. } => FailureKind::CostLimit,
             Self::RolledBack | Self::PlanningInterrupted | Self::Catalog(CatalogError::Interrupted) => {

@@ -20,6 +20,10 @@ pub enum RuntimeError {
     #[error("the outcome of query {query_id} is unknown, because the store did not answer: {cause}")]
     OutcomeUnknown { query_id: QueryId, cause: CloudError },
 
+    /// No outcome is stored after the deadline, and a policy denies this client the commit of the timeout.
+    #[error("{0}; these credentials may not store that outcome, so it is final only after a `coldq gc` that may")]
+    TimeoutNotStored(QueryFailure),
+
     #[error("timeout={0:?} exceeds the limit of {MAX_TIMEOUT:?}, after which scratch objects expire")]
     TimeoutTooLong(Duration),
 

@@ -19,8 +19,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Outlasts the deletion of an ended query's scratch. The query then fails, which frees its own.
-const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// Every request has a timeout for a stall, but not for a response that trickles. A download must end within this time,
 /// which outlasts the store client's retries, plus that of its bytes at `MIN_DOWNLOAD_BYTES_PER_SECOND`.
@@ -29,7 +27,7 @@ const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 /// A comparison with the store's `Date` headers does not show a smaller error of a clock.
 pub(crate) const MAX_UNNOTICED_SKEW_MS: u64 = 2000;
 /// A smaller offset of the launching client is taken for an error of its own clock, and not of a store node's.
-const MIN_DOUBTED_CLIENT_OFFSET_MS: u64 = 10_000;
+pub(crate) const MIN_DOUBTED_CLIENT_OFFSET_MS: u64 = 10_000;
 
 #[derive(Clone)]
 pub struct Platform {
@@ -131,7 +129,8 @@ impl Platform {
     }
 
     /// Returns a platform with the clock of a query that another process has launched. That clock has passed
-    /// `min_unix_ms`, and was `client_offset_ms` ahead of the launching client's machine.
+    /// `min_unix_ms`, and was `client_offset_ms` ahead of the launching client's machine, unless that machine is known
+    /// to be wrong.
     ///
     /// Any one of three clocks may be wrong: this machine's, that of the store node that answered last, or that of the node
     /// that answered the launching client. Each gives a time, and the earliest possible one is used, so that no single
@@ -204,10 +203,8 @@ impl Platform {
             if !matches!(error_kind, Some(CloudErrorKind::Unreachable | CloudErrorKind::Transient)) {
                 self.response_count.fetch_add(1, Ordering::Relaxed);
             }
-            match result {
-                Err(error)
-                    if error.is_store_full() && started_at.elapsed() >= FULL_STORE_TIMEOUT.min(self.retry_timeout) =>
-                {
+            match result.map_err(|error| error.reject_if_store_stays_full(started_at)) {
+                Err(error) if error.is_store_full() && started_at.elapsed() >= self.retry_timeout => {
                     return Err(error.reject_if_store_full());
                 }
                 Err(error) if error.is_retryable() && started_at.elapsed() < self.retry_timeout => {

@@ -149,7 +149,7 @@ impl Catalog {
         let (location, chunks, mut cause) = (self.locate_version(number), [body.clone()], "no response".to_owned());
         let creation = create_with_retries(&*self.store, &location, &chunks, None, |failure| {
             cause.clone_from(&failure.error.message);
-            failure.may_be_stored
+            failure.may_be_stored || failure.error.is_store_full() && deadline.check_can_continue().is_ok()
         });
         match deadline.run_final_step(creation).await.ok_or(CatalogError::CommitUnknown { number, cause })? {
             Ok(Creation::Found(stored)) if stored.body != body => return Ok(None),
@@ -158,7 +158,7 @@ impl Catalog {
                 return Err(CatalogError::CommitUnknown { number, cause: error.message });
             }
             Err(CreationFailure { error, .. }) => {
-                return Err(CatalogError::CommitFailed { number, cause: error.message });
+                return Err(CatalogError::CommitFailed { number, cause: error.reject_if_store_full().message });
             }
         }
         // Later loads are compared with the log, and decoding normalizes a record.

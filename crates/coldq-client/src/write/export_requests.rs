@@ -13,7 +13,7 @@ use coldq_catalog::{CatalogError, Deadline};
 use coldq_write::find_published_etag;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{ClientError, Result};
 
@@ -31,8 +31,9 @@ pub(super) type CloudResult<T> = std::result::Result<T, CloudError>;
 pub(super) async fn retry_request<T, F: Future<Output = CloudResult<T>>>(
     send_request: impl Fn() -> F,
 ) -> CloudResult<T> {
+    let start_time = Instant::now();
     loop {
-        match send_request().await {
+        match send_request().await.map_err(|error| error.reject_if_store_stays_full(start_time)) {
             Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
             result => return result,
         }
@@ -92,7 +93,7 @@ impl ExportRequests<'_> {
             let request =
                 self.store.put_object(unique_location, vec![self.placeholder.clone()], PutMode::CreateUnhedged);
             let response = self.deadline.run_final_step(request).await.unwrap_or_else(|| Err(create_timeout_error()));
-            let is_unanswered = response.as_ref().is_err_and(|error| error.kind == CloudErrorKind::Transient);
+            let is_unanswered = response.as_ref().is_err_and(CloudError::is_ambiguous);
             unanswered_count.fetch_add(is_unanswered.into(), Ordering::Relaxed);
             response
         };
@@ -142,17 +143,17 @@ impl ExportRequests<'_> {
         find_own_etag: impl Future<Output = coldq_catalog::Result<Option<String>>>,
     ) -> Result<String> {
         self.deadline.check_can_continue()?;
-        let mut has_unanswered_request = false;
+        let (mut has_unanswered_request, start_time) = (false, Instant::now());
         let error = loop {
             let request = self.s3_client.complete_upload(upload, part, replaced_etag);
             let error = match self.deadline.run_final_step(request).await {
                 Some(Ok(etag)) => return Ok(etag),
-                Some(Err(error)) => error,
+                Some(Err(error)) => error.reject_if_store_stays_full(start_time),
                 None => create_timeout_error(),
             };
             // The conflicting request may be a duplicate of this one. After it, S3 requires a new upload.
             let is_conflict = error.kind == CloudErrorKind::Conflict;
-            has_unanswered_request |= is_conflict || error.kind == CloudErrorKind::Transient;
+            has_unanswered_request |= is_conflict || error.is_ambiguous();
             match self.deadline.check_can_continue() {
                 Err(cause) => break ClientError::from(cause),
                 Ok(()) if error.is_retryable() && !is_conflict => sleep(RETRY_DELAY).await,

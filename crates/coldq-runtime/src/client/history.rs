@@ -34,7 +34,8 @@ pub struct HistoryEntry {
     pub record: QueryRecord,
     /// `None` while the query runs, or if `read_error` is set.
     pub outcome: Option<Outcome>,
-    /// Set for a write whose query has succeeded, unless its client is still committing it.
+    /// Set for a write whose query has succeeded, unless its client is still committing it. It is also `Unknown` for any
+    /// overdue query whose timeout this client may not store.
     pub write_outcome: Option<WriteOutcome>,
     /// Why the record or the outcome cannot be decoded.
     pub read_error: Option<String>,
@@ -126,16 +127,19 @@ impl QueryClient {
         }
         let (stored, outcome) = (separate_read_error(stored)?, separate_read_error(outcome)?);
         let read_error = outcome.as_ref().err().or(stored.as_ref().err()).cloned();
+        let mut write_outcome = None;
         let outcome = match (&stored, outcome) {
             // No process of the query may be left to commit it. A user who may not write outcomes can still list them.
             (Ok(stored), Ok(None)) => self.commit_overdue_timeout(stored).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, %query_id, "cannot commit the overdue timeout");
+                match error {
+                    RuntimeError::TimeoutNotStored(_) => write_outcome = Some(WriteOutcome::Unknown(error.to_string())),
+                    _ => tracing::warn!(%error, %query_id, "cannot commit the overdue timeout"),
+                }
                 None
             }),
             (_, outcome) => outcome.ok().flatten().filter(|_| read_error.is_none()),
         };
         let record = stored.map_or_else(|_| create_blank_record(query_id), |stored| stored.record);
-        let mut write_outcome = None;
         if outcome.as_ref().is_some_and(|outcome| record.needs_write_outcome(outcome)) {
             let stored = separate_read_error(self.read_write_outcome(&record).await)?;
             write_outcome = stored.unwrap_or_else(|error| Some(WriteOutcome::Unknown(error)));

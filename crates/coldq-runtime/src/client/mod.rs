@@ -1,5 +1,6 @@
 //! The client side: launches queries, and reads what they leave in the store.
 
+mod clock_check;
 mod handle;
 mod history;
 mod maintenance;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio_util::sync::CancellationToken;
 
+use self::clock_check::check_client_offset;
 use self::handle::HandleState;
 pub use self::handle::QueryHandle;
 pub(crate) use self::handle::create_cancellation;
@@ -155,19 +157,13 @@ impl QueryClient {
             is_write: request.is_write,
             context: request.context.clone(),
         };
+        let client_offset_ms = check_client_offset(&platform, &self.deployment, &record).await;
         let ticket_id =
             wait_for_admission(&platform, &self.deployment, &self.policy, &mut request, &record, graph).await?;
         // An ID holds the time of the launch.
         let record = QueryRecord { query_id: create_id(platform.get_unix_ms()), sql: request.sql.clone(), ..record };
-        let CompiledPlan { plan, payload, blob_parts } = compile_plan(
-            graph,
-            &record,
-            &request,
-            &self.deployment,
-            &self.policy,
-            ticket_id,
-            platform.get_clock_offset_ms(),
-        )?;
+        let CompiledPlan { plan, payload, blob_parts } =
+            compile_plan(graph, &record, &request, &self.deployment, &self.policy, ticket_id, client_offset_ms)?;
         let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
         // Once a worker is invoked, only a stored outcome can end the query.
         if query.is_timeout_due() {
@@ -312,7 +308,14 @@ impl QueryClient {
         if !self.is_overdue(&stored.record) || self.attach_query(stored).is_some_and(is_running) {
             return Ok(None);
         }
-        self.commit_failure(stored, describe_timeout(started_unix_ms..deadline_unix_ms)).await.map(Some)
+        let failure = describe_timeout(started_unix_ms..deadline_unix_ms);
+        match self.commit_failure(stored, failure.clone()).await {
+            Err(RuntimeError::Cloud(error)) if error.is_access_denied() => {
+                let outcome = read_outcome(&self.platform, &self.deployment, stored.record.query_id).await?;
+                outcome.map(Some).ok_or(RuntimeError::TimeoutNotStored(failure))
+            }
+            result => result.map(Some),
+        }
     }
 
     async fn read_stored_query(&self, query_id: QueryId) -> Result<StoredQuery, RuntimeError> {

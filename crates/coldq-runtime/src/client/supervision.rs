@@ -145,8 +145,26 @@ impl SupervisedQuery {
         };
         match result {
             Ok(outcome) => Ok(self.record_outcome(outcome).await),
-            Err(failure) => self.retry_failure_commit(failure, &CancellationToken::new()).await,
+            Err(failure) => match self.retry_failure_commit(failure, &CancellationToken::new()).await {
+                Err(RuntimeError::Cloud(error))
+                    if error.is_access_denied() && !self.query.is_lease_holder.load(Ordering::Relaxed) =>
+                {
+                    self.wait_for_other_outcome().await
+                }
+                result => result,
+            },
         }
+    }
+
+    /// For a reader that may not commit a failure. The query's own processes can do so until the deadline.
+    async fn wait_for_other_outcome(&self) -> Result<Outcome, RuntimeError> {
+        let (platform, plan) = (&self.query.platform, &self.query.plan);
+        let outcome = match timeout(platform.get_time_until(plan.deadline_unix_ms), self.poll_outcome()).await {
+            Ok(outcome) => Some(outcome?),
+            Err(_) => read_outcome(platform, &plan.deployment, plan.query_id).await?,
+        };
+        let outcome = outcome.ok_or_else(|| RuntimeError::TimeoutNotStored(self.query.describe_timeout(None)))?;
+        Ok(self.record_outcome(outcome).await)
     }
 
     /// Repeats [`Self::commit_failure`] while the outcome is unknown, until the timeout or an interruption.

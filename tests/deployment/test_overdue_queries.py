@@ -1,8 +1,7 @@
-"""Known issue: the client reports a timeout only after storing it, which the template can deny."""
+"""An analyst learns of a timeout that the template does not let it store."""
 
+import csv
 import subprocess
-
-import pytest
 
 from harness.objects import list_paths
 from harness.process import build_environment, wait_until
@@ -10,7 +9,6 @@ from harness.proxy import create_s3_error
 from tests.support.template_policies import start_account
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an analyst may not store this outcome")
 def test_analyst_sees_the_timeout_of_a_query_on_the_writer_functions(tmp_path):
     """The client is killed, and no worker can store an outcome, so `result` waits until the deadline."""
     worker_requests = []
@@ -28,7 +26,11 @@ def test_analyst_sees_the_timeout_of_a_query_on_the_writer_functions(tmp_path):
             query_id = client.stderr.readline().split()[1]
             wait_until(lambda: worker_requests and list_paths(account.cloud, "queries/"), "the query is launched")
             client.kill()
-        message = account.assume_role("analyst").run_command("result", query_id, check=False).stderr
-    if f"outcomes/{query_id}" in message and "AccessDenied" in message:
-        pytest.fail(message)
-    assert "timeout" in message
+        analyst = account.assume_role("analyst")
+        process = analyst.run_command("result", query_id, check=False)
+        (entry,) = csv.DictReader(analyst.run_command("history").stdout.splitlines())
+        account.assume_role("writer").run_command("gc")
+        (final_entry,) = csv.DictReader(analyst.run_command("history").stdout.splitlines())
+    assert process.returncode != 0 and "its timeout of 20s" in process.stderr and "AccessDenied" not in process.stderr
+    assert entry["status"] == "unknown" and "its timeout of 20s" in entry["error"]
+    assert final_entry["status"] == "timed out"
