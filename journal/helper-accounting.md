@@ -42,7 +42,7 @@ To measure that, I let one-task queries divide in the two tests of `costs.rs` th
 | **The caller counts the first 1.25 s, and the helper's own heartbeat the rest.** A commit's sample overrides an older heartbeat | 7, from 0.58 to 1.30 | 1.6 times |
 
 A heartbeat from the start would also show short duplicates, but its two PUTs cost as much as 0.3 s of a helper. Without it seven runs fail, so **one-task queries are still not divided.**
-A pending call is still charged, for 1.25 s, so `cost_limit_does_not_count_pending_helpers` remains a known issue.
+A pending call was still charged for 1.25 s, until [a later fix](bugs/cost-limit-missed-its-bounds.md).
 
 The threshold of $0.10 is gone. The helpers of underestimated tasks may spend 2.5% of the limit a second, and the census is scheduled for that rate.
 At 5%, `cost_limit_counts_nested_helpers_and_those_whose_response_is_lost` spent 1.22 times its limit.

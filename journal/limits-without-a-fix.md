@@ -44,16 +44,13 @@ A census sees the store. In each pair below, the store holds the same objects in
 | The first run needs a charge | The second needs none | Expected failure |
 |---|---|---|
 | Workers store their first heartbeat and no further one, and run for 32 s | They crash after it, their client has detached, and Invoke fails | `cost_limit_does_not_count_workers_that_crashed_unseen` |
-| A throttled detached query's workers run, and can store nothing | The launcher refuses them | `cost_limit_of_a_throttled_detached_query_counts_workers_without_a_heartbeat` |
-| A helper runs, and has no heartbeat in its first 1.25 s | The launcher holds its call | `cost_limit_does_not_count_pending_helpers` |
 | Three workers have read archived files when a fourth fails | They have not started | `test_query_that_fails_at_once_reports_the_retrieval_fees_of_all_workers` |
 
-Another protocol could narrow them, and none was tried. A detaching client could leave all calls to the coordinators, which would then get the responses; that delays its launch by a cold start.
-Workers could exit after 10 s without a heartbeat, which congested queries would not survive. A heartbeat before a helper's first row, or before a worker's first read, adds a PUT's latency to each.
+Two further pairs were [closed](bugs/cost-limit-missed-its-bounds.md), and that note has the attempts at the first one here. A heartbeat before a worker's first read would close the second, but adds a PUT's latency to every scan.
 The wider bounds for a stopped query's report have the same cause: its outcome is written before its workers have exited.
 
 On overloaded machines, with 800 ms of congestion, seeds 0 to 7 stop at 72 to 82% of the limit. I guessed that the reserve for a slow stop was too large, but halving it moved only one seed, by 0.7 points.
-So the census itself is too high there, for a reason that is not known. The expected failure now also requires 65% of every seed.
+So the census itself is too high there, by [15 to 31% of the workers' time](bugs/cost-limit-missed-its-bounds.md#still-open). The expected failure now also requires 65% of every seed.
 
 ## Several watchdogs, and a late one (K49)
 
@@ -65,7 +62,6 @@ One call could leave the query without a watchdog, so it is repeated. With every
 | Earlier promise | Why it is not restored |
 |---|---|
 | K64, K65: at most 3.5 W + 134 invocations in all cases | A stage of T tasks in waves needs T invocations unless its parents compute them all, and W counts only those. For helpers it is a choice and no impossibility: `max_piece_count` 1 restores the bound, and took `b-long-tasks` from [6.7 to 17 s](task-division.md#figures) |
-| K66: the limit is exceeded by at most 2 s of spending | Helpers that start just before the limit multiply the rate. They could be refused near it, but a worker does not know the query's cost. That was not tried |
 | K67: a timeout is committed exactly 1 s before the deadline | If the store needs 2 s for that commit, the client must either start it sooner or report an unknown outcome. What the error names is promised again |
 | K69: `--workers` limits a stage's tasks | A task must fit a worker's memory, disk and time limit, so a large stage needs more tasks than that, or fails |
 | K72: the download ends by the deadline | A result of any size cannot cross a link of any speed in the time that is left. The result is saved by the deadline, and failing its download then would only make the user repeat it |

@@ -12,6 +12,14 @@
 
 That tester also suspected that a distant client never measures its query's weight within a second. It now has 3 s. That has no test.
 
-**Still open** (the model that recorded requests, REQ1). The ticket of a client that pauses for over 6 s expires, so `gc` can then delete its inputs, and the query fails with an error that says so. A client that pauses while it plans has always had that gap.
-Keeping such a ticket until its query's deadline would close it. But `gc` would then leave the ticket of a killed client, against the promise that it removes all scratch, and nothing in the store tells the two clients apart.
-The expected failure is `garbage_collection_keeps_the_inputs_of_a_waiting_query_whose_client_pauses`.
+## A paused client
+
+**Found by** the model that recorded requests, REQ1. The ticket of a client that paused for over 6 s expired, so `gc` deleted it and then its inputs.
+
+**Cause.** A query's position in the queue and its inputs had one lifetime.
+
+**Fix.** An expired ticket still weighs nothing. If it names inputs, only `gc` deletes it, once its query has an outcome or is overdue. The ticket of a query without inputs is empty.
+
+**Cost.** Nothing tells a killed client from a paused one, so one that is killed in the queue leaves its ticket until its deadline. The scratch of a launched query without an outcome stays as long. A client that pauses while it plans is still unprotected.
+
+**Tests.** `garbage_collection_keeps_the_inputs_of_a_waiting_query_whose_client_pauses` and `garbage_collection_keeps_the_inputs_of_a_paused_client_until_its_deadline`.

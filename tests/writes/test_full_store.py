@@ -55,7 +55,9 @@ def test_copy_to_a_full_store_names_the_disk(cloud, destination, refused_paramet
     prefix = f"full-exports/{uuid.uuid4().hex}/"
 
     def refuse_destination(request):
-        is_refused = request.method in ("PUT", "POST") and prefix in request.path and refused_parameter in request.path
+        is_refused = (
+            request.method in ("PUT", "POST") and prefix in request.path and refused_parameter in request.target
+        )
         return create_s3_error(507, "InsufficientStorage") if is_refused else forward_request(request)
 
     sql = f"COPY (SELECT 1 AS n) TO 's3://{cloud.bucket}/{prefix}{destination}"

@@ -89,6 +89,23 @@ pub fn is_expired_ticket(platform: &Platform, deployment: &Deployment, object: &
         && platform.get_time_since(object.modified_unix_ms) > TICKET_LIFETIME
 }
 
+fn has_inputs(ticket: &ObjectSummary) -> bool {
+    ticket.size >= WEIGHT_COUNT
+}
+
+/// Returns `None` unless the query of `ticket` waits, and reads a dataset version or a saved result.
+pub async fn read_ticket_inputs(
+    platform: &Platform,
+    deployment: &Deployment,
+    ticket: &ObjectSummary,
+) -> Result<Option<QueryInputs>, CloudError> {
+    if !has_inputs(ticket) {
+        return Ok(None);
+    }
+    let object = platform.find_object(&ObjectLocation::new(locate_queue(deployment).bucket, &ticket.key), None).await?;
+    Ok(object.and_then(|object| decode_record(&object.body).ok()))
+}
+
 /// Returns the inputs of the queries that wait. An installation without a readable queue has none.
 pub async fn list_queued_inputs(platform: &Platform, deployment: &Deployment) -> Result<Vec<QueryInputs>, CloudError> {
     let queue = locate_queue(deployment);
@@ -96,19 +113,18 @@ pub async fn list_queued_inputs(platform: &Platform, deployment: &Deployment) ->
         Err(error) if !error.is_retryable() => Vec::new(),
         tickets => tickets?,
     };
-    let reads = tickets.iter().filter(|ticket| ticket.size >= WEIGHT_COUNT).map(async |ticket| {
-        let object = platform.find_object(&ObjectLocation::new(&queue.bucket, &ticket.key), None).await?;
-        Ok::<_, CloudError>(object.and_then(|object| decode_record(&object.body).ok()))
-    });
+    let reads = tickets.iter().map(|ticket| read_ticket_inputs(platform, deployment, ticket));
     Ok(try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect())
 }
 
-/// Returns the tickets that are renewed, from the newest to the oldest, and deletes the others.
+/// Returns the tickets that are renewed, from the newest to the oldest, and deletes the others. One with inputs is left
+/// to `gc`, since its client may only be paused.
 async fn list_tickets(platform: &Platform, deployment: &Deployment) -> Result<Vec<ObjectSummary>, CloudError> {
     let queue = locate_queue(deployment);
     let mut tickets = platform.list_objects(&queue).await?;
     let expired_tickets = tickets.extract_if(.., |ticket| is_expired_ticket(platform, deployment, ticket));
-    let expired_keys: Vec<String> = expired_tickets.map(|ticket| ticket.key).collect();
+    let expired_keys: Vec<String> =
+        expired_tickets.filter(|ticket| !has_inputs(ticket)).map(|ticket| ticket.key).collect();
     if !expired_keys.is_empty() {
         platform.delete_objects(&queue.bucket, &expired_keys).await?;
     }
@@ -165,7 +181,10 @@ pub async fn wait_for_admission(
     let ticket_id = QueryId::new(platform.get_unix_ms(), platform.draw_random_bits());
     let (location, mut predecessor_count) = (locate_ticket(deployment, ticket_id), 0);
     let inputs = QueryInputs { record: record.clone(), input_query_ids: request.input_query_ids.clone() };
-    let ticket = Weight::Full.encode_ticket(&encode_record(&inputs));
+    let needs_inputs = record.dataset_version.is_some()
+        || !request.input_query_ids.is_empty()
+        || !record.context.attached_versions.is_empty();
+    let ticket = Weight::Full.encode_ticket(&if needs_inputs { encode_record(&inputs) } else { Bytes::new() });
     let wait = wait_for_predecessors(&platform, deployment, policy, &location, ticket, &mut predecessor_count);
     let failure = if request.interrupt.run_until_cancelled(timeout(max_wait, wait)).await.is_none() {
         create_cancellation()

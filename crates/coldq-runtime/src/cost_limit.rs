@@ -48,6 +48,8 @@ const MAX_STOP_REQUEST_FRACTION: f64 = 0.03;
 
 /// A census sees task calls and helpers only through their callers' heartbeats, and so about this much later.
 const CALL_RESERVE_SECONDS: f64 = 1.0;
+/// A task call whose parent runs records its requests only once they cost as much as a worker's second. This is the mean.
+const UNRECORDED_REQUEST_SECONDS: f64 = 0.5;
 
 const REPLACEMENT_COST_FACTOR: u32 = 3;
 /// The fraction of the cost limit that the helpers of underestimated tasks may spend in a second.
@@ -63,6 +65,8 @@ struct CostSample {
     running_coordinator_count: u32,
     /// The running task calls and helpers beyond the planned workers.
     running_call_count: u32,
+    /// The open task calls of the running parents.
+    open_call_count: u32,
     /// From the outcome until the workers exit. Their requests can be slow while those of the checking process are not.
     stop_delay: Duration,
 }
@@ -163,6 +167,7 @@ impl Query {
                         planned_worker_count: self.plan.count_workers(),
                         running_coordinator_count: census.running_worker_count.min(self.plan.count_coordinators()),
                         running_call_count: census.running_worker_count.saturating_sub(self.plan.count_workers()),
+                        open_call_count: census.count_open_task_calls(self),
                         stop_delay,
                     };
                     is_pending = false;
@@ -177,7 +182,8 @@ impl Query {
                 let unobserved_time = self.get_age().saturating_sub(sample.age.max(first_age)).min(HEARTBEAT_TIMEOUT);
                 let exit_dollars = COORDINATOR_EXIT_USAGE.compute_cost_dollars()
                     * f64::from(sample.running_coordinator_count)
-                    + compute_worker_rate(sample.running_call_count) * CALL_RESERVE_SECONDS;
+                    + compute_worker_rate(sample.running_call_count) * CALL_RESERVE_SECONDS
+                    + compute_worker_rate(sample.open_call_count) * UNRECORDED_REQUEST_SECONDS;
                 let dollars =
                     fixed_dollars + exit_dollars + sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
                 if dollars > limit_dollars {

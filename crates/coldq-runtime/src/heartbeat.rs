@@ -26,6 +26,8 @@ pub const MIN_LEASE: Duration = Duration::from_millis(600);
 /// The limit for a healthy worker whose task has no predicted end.
 pub const MAX_UNPREDICTED_LEASE: Duration = Duration::from_millis(2400);
 pub const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(9600);
+/// Between the heartbeats of a task call whose parent was replaced. They are then the only record of its duration.
+pub const ORPHAN_INTERVAL: Duration = Duration::from_millis(1200);
 /// The longest lease is twice [`MAX_RENEWAL_INTERVAL`].
 const MAX_LEASE_EXPONENT: u8 = 5;
 const FLAG_CODE_COUNT: u64 = 16 * 3;
@@ -88,6 +90,8 @@ pub struct HeartbeatBody {
     pub usage: Usage,
     pub written_unix_ms: u64,
     pub running_helper_count: u32,
+    /// The helpers that must have a heartbeat by now. `usage` has the start of each, also if its call is only pending.
+    pub due_helper_count: u32,
     pub is_launch_throttled: bool,
     /// Since the start of the query.
     pub worker_start_ms: u32,

@@ -29,13 +29,14 @@ use crate::client_lease::compute_renewal_interval;
 use crate::failure_detector::START_TIMEOUT;
 use crate::final_usage::InvocationEstimate;
 use crate::heartbeat::{
-    HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, MAX_RENEWAL_INTERVAL, WorkerProgress, WorkerState,
+    HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, MAX_RENEWAL_INTERVAL, ORPHAN_INTERVAL, WorkerProgress, WorkerState,
     compute_heartbeat_interval,
 };
 use crate::plan::TaskId;
 use crate::platform::find_median;
 use crate::query::Query;
 use crate::usage_ledger::{create_usage, project_client_usage};
+use crate::worker::estimate_pending_call_usage;
 
 /// For each [`WorkerClass`].
 const MAX_SAMPLE_SIZE: usize = 32;
@@ -74,6 +75,13 @@ pub struct WorkerCensus {
 }
 
 impl WorkerCensus {
+    /// Returns 0 without waves. With them, it includes the helpers that have no heartbeat yet.
+    pub fn count_open_task_calls(&self, query: &Query) -> u32 {
+        let has_waves = query.plan.phases.list_phases().any(|phase| phase.has_waves());
+        let callers = self.invocations.iter().filter(|_| has_waves);
+        callers.map(|caller| (caller.running_count - 1.0).max(0.0) * caller.weight).sum::<f64>() as u32
+    }
+
     /// Returns the median time that a heartbeat took to reach the store. S3 truncates its timestamps to whole seconds, so
     /// this is zero unless the workers' requests are slow. After a fast write, the difference is taken for clock skew.
     pub fn measure_request_delay(&self) -> Duration {
@@ -255,7 +263,9 @@ impl<'a> Liveness<'a> {
             (parent.modified_unix_ms + (seconds * 1e3) as u64, probability)
         });
         let start_unix_ms = query.plan.started_unix_ms + u64::from(body.worker_start_ms);
-        let end_unix_ms = if is_running { query.platform.get_unix_ms() } else { body.written_unix_ms };
+        // A call writes no last heartbeat, and ends at any time before its next one.
+        let last_unix_ms = body.written_unix_ms + ORPHAN_INTERVAL.as_millis() as u64 / 2;
+        let end_unix_ms = if is_running { query.platform.get_unix_ms() } else { last_unix_ms };
         let seconds = end_unix_ms.saturating_sub(start_unix_ms.max(charged_unix_ms)) as f64 / 1e3;
         (seconds, if is_running { 1.0 - parent_probability } else { 0.0 })
     }
@@ -309,6 +319,17 @@ impl<'a> Liveness<'a> {
             }
         })
     }
+}
+
+/// Returns how many of the helpers in `body` have not started, at least: nested ones have heartbeats of the same worker.
+fn count_pending_calls(listing: &QueryListing, caller: &Heartbeat, body: &HeartbeatBody) -> u32 {
+    let is_helper = |other: &&Heartbeat| {
+        (other.worker_index, other.generation) == (caller.worker_index, caller.generation)
+            && other.secondary_id.is_some()
+            && !other.is_task_call
+    };
+    let helpers = listing.heartbeats.iter().flatten().filter(is_helper);
+    body.due_helper_count - helpers.take(body.due_helper_count as usize).count() as u32
 }
 
 /// With an empty `listing`, it sends no request, and charges every planned worker since its launch.
@@ -367,12 +388,14 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
         unrecorded_seconds += body.calls.unrecorded_duration.as_secs_f64() * weight;
         let process_count = f64::from(1 + body.running_helper_count);
         let usage_per_second = if class == WorkerClass::Overdue { OVERDUE_USAGE } else { create_usage(1.0, 2, 0) };
+        let pending_call_count = count_pending_calls(listing, heartbeat, &body);
+        let recorded_usage = body.usage.add_scaled(&estimate_pending_call_usage(pending_call_count), -1.0);
         invocations.push(InvocationEstimate {
             worker_index: heartbeat.worker_index,
             generation: heartbeat.generation,
             start_ms: Some(body.worker_start_ms),
             weight,
-            usage: body.usage.add_scaled(&usage_per_second, seconds * process_count),
+            usage: recorded_usage.add_scaled(&usage_per_second, seconds * process_count),
             extrapolated_helper_usage: Some((
                 body.written_unix_ms,
                 Usage::default().add_scaled(&usage_per_second, seconds * (process_count - 1.0)),

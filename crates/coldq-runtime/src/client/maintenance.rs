@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::{QueryClient, StoredQuery};
 use crate::RuntimeError;
-use crate::admission::{QueryInputs, is_expired_ticket, list_queued_inputs};
+use crate::admission::{QueryInputs, is_expired_ticket, list_queued_inputs, read_ticket_inputs};
 use crate::outcome::read_outcome;
 use crate::result_files::delete_unnamed_files;
 
@@ -92,13 +92,26 @@ impl QueryClient {
             let is_old = clock.get_time_since(query_id.get_created_unix_ms()) > UNRECORDED_QUERY_TIMEOUT;
             ended_ids.contains(&query_id) || !recorded_ids.contains(&query_id) && is_old && is_unused
         };
+        // The launch changes only the time in the ID that a ticket holds.
+        let has_ended = |queued_id: QueryId| {
+            ended_ids.iter().any(|query_id| {
+                query_id.get_random_bits() == queued_id.get_random_bits()
+                    && query_id.get_created_unix_ms() >= queued_id.get_created_unix_ms()
+            })
+        };
         let deletions = (0..self.deployment.scratch_bucket_count).map(async |bucket_index| {
             let prefix = self.deployment.locate_scratch_prefix(bucket_index);
-            let mut objects = self.platform.list_objects(&prefix).await?;
-            objects.retain(|object| {
-                parse_query_id(&prefix, object).is_some_and(|query_id| is_garbage(query_id, object))
-                    || is_expired_ticket(&clock, &self.deployment, object)
-            });
+            let mut objects = Vec::new();
+            for object in self.platform.list_objects(&prefix).await? {
+                let is_unused = if is_expired_ticket(&clock, &self.deployment, &object) {
+                    // A paused client resumes its query until the deadline.
+                    let inputs = read_ticket_inputs(&self.platform, &self.deployment, &object).await?;
+                    inputs.is_none_or(|inputs| self.is_overdue(&inputs.record) || has_ended(inputs.record.query_id))
+                } else {
+                    parse_query_id(&prefix, &object).is_some_and(|query_id| is_garbage(query_id, &object))
+                };
+                objects.extend(is_unused.then_some(object));
+            }
             let keys: Vec<String> = objects.iter().map(|object| object.key.clone()).collect();
             self.platform.delete_objects(&prefix.bucket, &keys).await.map(|()| objects)
         });

@@ -218,6 +218,7 @@ impl Worker {
             usage: self.measure_heartbeat_usage().add_scaled(&self.task_calls.estimate_usage(), 1.0),
             written_unix_ms: self.query.platform.get_unix_ms(),
             running_helper_count: self.count_running_helpers() + self.task_calls.count_open_calls(),
+            due_helper_count: self.count_due_helpers(),
             is_launch_throttled: self.query.is_launch_throttled.load(Ordering::Relaxed),
             worker_start_ms: self.start_timeline_ms,
             attempts: self.running_attempts.list_attempts(),

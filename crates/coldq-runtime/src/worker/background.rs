@@ -38,6 +38,7 @@ impl Worker {
             error = self.wait_for_unrecorded_cost_limit(), if !self.is_coordinator() => {
                 return WorkerEnd::Disconnected(error);
             }
+            error = self.wait_for_unobserved_cost(), if !self.is_coordinator() => return WorkerEnd::Disconnected(error),
             never = self.watch_peer_speeds() => match never {},
             never = self.query.replace_lost_client().then(|()| pending()), if self.is_coordinator() => never,
         })

@@ -20,6 +20,8 @@ use crate::worker_census::START_DELAY;
 
 /// Most helpers respond sooner.
 const UNRECORDED_DURATION: Duration = Duration::from_millis(1250);
+/// A helper that has neither responded nor stored a heartbeat this long after its call has not started.
+const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// One second of a helper, with its polls. It applies until a response has shown the true rate of requests.
 const DEFAULT_USAGE_PER_SECOND: Usage = create_usage(1.0, 6, 0);
 /// A helper whose piece is no longer needed runs until the task's commit is stored and its next poll has found it.
@@ -91,6 +93,15 @@ impl Worker {
         self.helpers.0.lock().iter().filter(|call| call.closed_at.is_none()).filter(is_unrecorded).count() as u32
     }
 
+    /// Counts the calls that have left a heartbeat if the launcher has started them.
+    pub fn count_due_helpers(&self) -> u32 {
+        let is_due = |call: &&HelperCall| match call.usages {
+            Some([usage, _]) => usage.worker_seconds > UNRECORDED_DURATION.as_secs_f64(),
+            None => call.closed_at.unwrap_or_else(Instant::now) - call.started_at > FIRST_HEARTBEAT_TIMEOUT,
+        };
+        self.helpers.0.lock().iter().filter(is_due).count() as u32
+    }
+
     /// Includes the helpers of those that have responded.
     pub fn estimate_helper_usage(&self) -> Usage {
         let usages = self.helpers.estimate_usages().into_iter().flatten();
@@ -122,6 +133,11 @@ impl Worker {
             _ = futures::join!(self.write_heartbeat(Some(progress)), sleep(lease.get_duration()));
         }
     }
+}
+
+/// Returns what a caller's heartbeat includes for `call_count` calls that have started no helper.
+pub fn estimate_pending_call_usage(call_count: u32) -> Usage {
+    Usage::default().add_scaled(&DEFAULT_USAGE_PER_SECOND, UNRECORDED_DURATION.as_secs_f64() * f64::from(call_count))
 }
 
 /// Returns the part of a helper's `usage` that is in the heartbeat of its caller.

@@ -43,6 +43,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
 use self::context::{Worker, WorkerEnd};
+pub(crate) use self::helper_calls::estimate_pending_call_usage;
 use self::phases::run_phases;
 use self::scope::Scope;
 pub use self::stopwatch::Stopwatch;

@@ -19,6 +19,8 @@ const MAX_CLAIMING_WORKER_COUNT: u32 = 32;
 /// Of a worker's recorded cost, and of its share of the cost limit. Fees below the price of a worker's second never count.
 const MAX_UNRECORDED_COST_FRACTION: f64 = 0.25;
 const MAX_UNRECORDED_LIMIT_FRACTION: f64 = 0.005;
+/// With the stop, it keeps what no census can see within 10 s of a query's spending.
+const MAX_UNOBSERVED_DURATION: Duration = Duration::from_secs(7);
 pub const COST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the latest heartbeat says of the cost.
@@ -121,6 +123,26 @@ impl Worker {
                 return CloudError::new(CloudErrorKind::Transient, message);
             }
             sleep(COST_CHECK_INTERVAL).await;
+        }
+        pending().await
+    }
+
+    /// Returns if generation 0 of a worker has no heartbeat for too long in a throttled query with a cost limit. It must then
+    /// exit: a census takes it for a refused call, and its response is lost if the client has gone.
+    pub async fn wait_for_unobserved_cost(&self) -> CloudError {
+        let query = &self.query;
+        if self.generation > 0 || query.plan.cost_limit_dollars.is_none() {
+            return pending().await;
+        }
+        sleep(MAX_UNOBSERVED_DURATION).await;
+        while query.call_log.is_unrecorded() {
+            self.read_throttling_signal(query.plan.get_launch_phase(self.index)).await;
+            if query.is_launch_throttled.load(Ordering::Relaxed) && query.call_log.is_unrecorded() {
+                let message =
+                    format!("no heartbeat was stored within {:.1?}, in a throttled query", self.started_at.elapsed());
+                return CloudError::new(CloudErrorKind::Transient, message);
+            }
+            sleep(MAX_REGISTRATION_DURATION).await;
         }
         pending().await
     }

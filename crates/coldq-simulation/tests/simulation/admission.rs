@@ -149,3 +149,53 @@ fn killed_and_interrupted_clients_leave_the_queue() {
         Ok(())
     });
 }
+
+#[test]
+fn garbage_collection_keeps_the_inputs_of_a_paused_client_until_its_deadline() {
+    let workload = build_workload(Shape::Aggregate, 32, 0.1);
+    run_with_seeds("fault-free", 2, async |world| {
+        let client = world.start_client();
+        let request = QueryRequest { dataset_version: Some(7), ..create_request(&world) };
+        let query_timeout = request.timeout;
+        let count_tickets =
+            || world.list_scratch_objects().iter().filter(|object| object.key.contains("ticket")).count();
+        let mut paused = Box::pin(client.submit_query(request, &workload.graph));
+        while count_tickets() == 0 {
+            ensure!(timeout(Duration::from_micros(100), &mut paused).await.is_err(), "the query has started");
+        }
+        sleep(Duration::from_secs(10)).await;
+
+        run_query(&world, &workload, &Policy::default()).await?;
+        client.collect_garbage().await?;
+
+        let records = client.list_running_records().await?;
+        ensure!(records.iter().any(|record| record.dataset_version == Some(7)), "{records:?}");
+        sleep(query_timeout).await;
+        client.collect_garbage().await?;
+        ensure!(count_tickets() == 0, "the ticket has outlived its deadline");
+        Ok(())
+    });
+}
+
+#[test]
+fn garbage_collection_keeps_the_inputs_of_a_waiting_query_whose_client_pauses() {
+    let [long_workload, short_workload] = [30.0, 0.1].map(|seconds| build_workload(Shape::Aggregate, 32, seconds));
+    let count_deleted_results = |pause_seconds| {
+        run_with_seeds("fault-free", 1, async |world| {
+            let policy = Policy { max_contended_query_count: 1, ..Default::default() };
+            let client = world.start_client().with_policy(policy);
+            let input = client.submit_query(create_request(&world), &short_workload.graph).await?;
+            input.wait_for_outcome().await?;
+            world.wait_until_idle().await;
+            drop(client.submit_query(create_request(&world), &long_workload.graph).await?);
+            let request = QueryRequest { input_query_ids: vec![input.get_record().query_id], ..create_request(&world) };
+            let mut submission = std::pin::pin!(client.submit_query(request, &short_workload.graph));
+            assert!(timeout(Duration::from_millis(500), &mut submission).await.is_err(), "control");
+            sleep(Duration::from_secs(pause_seconds)).await;
+            client.collect_garbage().await?;
+            Ok(client.delete_old_results(Duration::ZERO).await?)
+        })
+    };
+    assert_eq!(count_deleted_results(1), [0], "control");
+    assert_eq!(count_deleted_results(8), [0], "gc has deleted the input of a paused client");
+}

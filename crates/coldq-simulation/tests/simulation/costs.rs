@@ -12,6 +12,7 @@ use coldq_simulation::{Shape, Workload, World, measure_query, run_seeds, run_sim
 use tokio::time::sleep;
 
 use crate::launches::{fail_invocations, run_with_cost_limit};
+use crate::overload::create_profile;
 use crate::{build_workload, create_builder, run_with_seeds};
 
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -333,4 +334,96 @@ fn raced_query_with_short_tasks_reports_90_percent_of_its_cost() {
     assert!(measure_ratio(0.1) >= 0.9, "control");
     let ratio = measure_ratio(0.01);
     assert!((0.9..1.1).contains(&ratio), "ratio={ratio}");
+}
+
+/// Runs a detached query of 40 tasks, and returns its metered cost over the cost limit, or `None` if it has succeeded.
+pub fn measure_stop_ratio(
+    profile: Profile,
+    task_seconds: f64,
+    limit_dollars: f64,
+    inject_fault: impl AsyncFn(&World),
+) -> Option<f64> {
+    let workload = build_workload(Shape::Aggregate, 40, task_seconds);
+    run_simulation(profile, 0, async |world| {
+        let query = run_with_cost_limit(&world, &workload, limit_dollars, true);
+        let (is_ok, ratio) = futures::join!(inject_fault(&world), query).1?;
+        anyhow::Ok((!is_ok).then_some(ratio))
+    })
+    .unwrap()
+}
+
+#[test]
+fn cost_limit_does_not_count_pending_helpers() {
+    let measure_ratio = |hold_seconds| {
+        let profile = create_profile(|profile| {
+            (profile.launcher.faults.slow_probability, profile.launcher.faults.slow_factor) = (0.2, 2.0)
+        });
+        measure_stop_ratio(profile, 30.0, 0.06, async |world| {
+            while world.get_counters().running_worker_count < 40 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            let end_time = world.started_at + Duration::from_secs(hold_seconds);
+            world.change_faults(|faults| faults.invoke_hold = Some((0, end_time)));
+        })
+    };
+    // Without the trigger, the query costs about 87% of its limit.
+    assert_eq!(measure_ratio(0), None, "control");
+    assert!(measure_ratio(200).is_none_or(|ratio| ratio >= 0.95), "the query was stopped early");
+}
+
+#[test]
+fn cost_limit_of_a_throttled_detached_query_counts_workers_without_a_heartbeat() {
+    let measure_ratio = |concurrency| {
+        let profile = create_profile(|profile| profile.launcher.account_concurrency = concurrency);
+        measure_stop_ratio(profile, 250.0, 0.025, async |world| {
+            world.change_faults(|faults| faults.first_read_only_worker_index = Some(3));
+        })
+    };
+    assert!(measure_ratio(1000).unwrap() < 1.4, "control");
+    assert!(measure_ratio(35).unwrap() < 1.4, "the query was stopped late");
+}
+
+#[test]
+fn cost_limit_of_a_throttled_query_without_a_client_bounds_workers_that_store_nothing() {
+    let cases = [ClientMode::Detached, ClientMode::Killed].map(|client_mode| Case {
+        fault: Fault::Concurrency(35),
+        client_mode,
+        worker_count: 40,
+    });
+    check_cases(&cases, async |case, world| {
+        // The query spends this in about 100 s, so its first workers start far below the limit.
+        let limit_dollars = 0.1;
+        world.change_faults(|faults| faults.first_read_only_worker_index = Some(3));
+        case.run_query(&world, &case.build_workload(500.0), Some(limit_dollars)).await?;
+        let counters = world.get_counters();
+        let ratio = counters.usage.compute_cost_dollars() / limit_dollars;
+        let excess_seconds =
+            (1.0 - 1.0 / ratio) * counters.usage.worker_seconds / f64::from(counters.max_running_worker_count);
+        ensure!(ratio >= 0.8 && excess_seconds <= 10.0, "ratio={ratio:.2}, excess_seconds={excess_seconds:.1}");
+        Ok(())
+    });
+}
+
+#[test]
+fn cost_limit_holds_if_helpers_start_just_before_it() {
+    let (limit_dollars, mut builder) = (0.1, create_builder(40_000.0));
+    builder.underestimate_factor = 200_000.0;
+    let workload = builder.build_shape(Shape::Scan, 16, 1);
+    let case = Case { fault: Fault::None, client_mode: ClientMode::Attached, worker_count: 16 };
+    for outage_seconds in [135, 145, 150, 155, 160] {
+        run_with_seeds("fault-free", 2, async |world| {
+            let delay_helpers = async {
+                sleep(Duration::from_millis(200)).await;
+                fail_invocations(&world, CloudErrorKind::Unreachable, Duration::from_secs(outage_seconds)).await;
+            };
+            let run = futures::join!(case.run_query(&world, &workload, Some(limit_dollars)), delay_helpers).0?;
+            let (ratio, helper_count) = (run.metered_dollars / limit_dollars, world.get_counters().helper_count);
+            let excess_seconds = (run.metered_dollars - limit_dollars) / run.dollars_per_second;
+            ensure!(
+                ratio >= 0.95 && excess_seconds <= 2.0 && (helper_count > 0 || outage_seconds > 145),
+                "outage_seconds={outage_seconds}: ratio={ratio}, excess_seconds={excess_seconds}, helper_count={helper_count}"
+            );
+            Ok(())
+        });
+    }
 }

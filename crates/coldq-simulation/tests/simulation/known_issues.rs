@@ -11,6 +11,7 @@ use coldq_runtime::QueryRequest;
 use coldq_simulation::{Shape, World, run_simulation};
 use tokio::time::sleep;
 
+use crate::costs::measure_stop_ratio;
 use crate::launches::run_with_cost_limit;
 use crate::watchdog_calls::{count_watchdogs, submit_detached_query};
 use crate::{build_workload, run_with_seeds};
@@ -69,21 +70,6 @@ fn query_survives_the_simultaneous_loss_of_its_client_and_all_workers() {
     assert!(check_succeeds(Duration::ZERO), "the query timed out without a worker");
 }
 
-/// Runs a detached query of 40 tasks, and returns its metered cost over the cost limit, or `None` if it has succeeded.
-fn measure_stop_ratio(
-    profile: Profile,
-    task_seconds: f64,
-    limit_dollars: f64,
-    inject_fault: impl AsyncFn(&World),
-) -> Option<f64> {
-    let workload = build_workload(Shape::Aggregate, 40, task_seconds);
-    simulate(profile, async |world| {
-        let query = run_with_cost_limit(&world, &workload, limit_dollars, true);
-        let (is_ok, ratio) = futures::join!(inject_fault(&world), query).1?;
-        Ok((!is_ok).then_some(ratio))
-    })
-}
-
 /// Known issue: from outside, a worker that has crashed is the same as one whose heartbeats are lost.
 #[test]
 #[should_panic(expected = "the query was stopped early")]
@@ -97,41 +83,6 @@ fn cost_limit_does_not_count_workers_that_crashed_unseen() {
     };
     assert!(measure_ratio(0).unwrap() >= 0.95, "control");
     assert!(measure_ratio(37).unwrap() >= 0.95, "the query was stopped early");
-}
-
-/// Known issue: a helper writes no heartbeat at first, so its worker cannot tell a pending call from a running helper.
-#[test]
-#[should_panic(expected = "the query was stopped early")]
-fn cost_limit_does_not_count_pending_helpers() {
-    let measure_ratio = |hold_seconds| {
-        let profile = create_profile(|profile| {
-            (profile.launcher.faults.slow_probability, profile.launcher.faults.slow_factor) = (0.2, 2.0)
-        });
-        measure_stop_ratio(profile, 30.0, 0.06, async |world| {
-            while world.get_counters().running_worker_count < 40 {
-                sleep(Duration::from_millis(10)).await;
-            }
-            let end_time = world.started_at + Duration::from_secs(hold_seconds);
-            world.change_faults(|faults| faults.invoke_hold = Some((0, end_time)));
-        })
-    };
-    // Without the trigger, the query costs about 87% of its limit.
-    assert_eq!(measure_ratio(0), None, "control");
-    assert!(measure_ratio(200).is_none_or(|ratio| ratio >= 0.95), "the query was stopped early");
-}
-
-/// Known issue: the response is the only evidence of such a worker, and a client that has detached does not receive it.
-#[test]
-#[should_panic(expected = "the query was stopped late")]
-fn cost_limit_of_a_throttled_detached_query_counts_workers_without_a_heartbeat() {
-    let measure_ratio = |concurrency| {
-        let profile = create_profile(|profile| profile.launcher.account_concurrency = concurrency);
-        measure_stop_ratio(profile, 250.0, 0.025, async |world| {
-            world.change_faults(|faults| faults.first_read_only_worker_index = Some(3));
-        })
-    };
-    assert!(measure_ratio(1000).unwrap() < 1.4, "control");
-    assert!(measure_ratio(35).unwrap() < 1.4, "the query was stopped late");
 }
 
 /// Known issue: no worker learns that the launcher refuses the calls of another query.
@@ -236,28 +187,24 @@ fn no_watchdog_starts_long_after_a_query_that_held_every_slot() {
     assert!(measure_start_delay(1, 8.0) < Some(Duration::from_secs(5)), "a watchdog started late");
 }
 
-/// Known issue: only its ticket names the inputs of a waiting query, and that expires.
+/// Known issue: a census of a throttled query takes a worker whose first heartbeat is late for a refused call.
 #[test]
-#[should_panic(expected = "gc has deleted the input of a paused client")]
-fn garbage_collection_keeps_the_inputs_of_a_waiting_query_whose_client_pauses() {
-    let [long_workload, short_workload] = [30.0, 0.1].map(|seconds| build_workload(Shape::Aggregate, 32, seconds));
-    let count_deleted_results = |pause_seconds| {
-        simulate(create_profile(|_| {}), async |world| {
-            let create_request = || QueryRequest { joins_queue: true, ..world.create_request(TIMEOUT * 3) };
-            let policy = coldq_runtime::Policy { max_contended_query_count: 1, ..Default::default() };
-            let client = world.start_client().with_policy(policy);
-            let input = client.submit_query(create_request(), &short_workload.graph).await?;
-            input.wait_for_outcome().await?;
-            world.wait_until_idle().await;
-            drop(client.submit_query(create_request(), &long_workload.graph).await?);
-            let request = QueryRequest { input_query_ids: vec![input.get_record().query_id], ..create_request() };
-            let mut submission = std::pin::pin!(client.submit_query(request, &short_workload.graph));
-            assert!(tokio::time::timeout(Duration::from_millis(500), &mut submission).await.is_err(), "control");
-            sleep(Duration::from_secs(pause_seconds)).await;
-            client.collect_garbage().await?;
-            Ok(client.delete_old_results(Duration::ZERO).await?)
-        })
+#[should_panic(expected = "the query was stopped late")]
+fn cost_limit_of_a_throttled_detached_query_holds_on_overloaded_machines() {
+    let workload = build_workload(Shape::Aggregate, 140, 600.0);
+    let measure_excess_seconds = |delay_ms, seed| {
+        let mut profile = Profile::load("standard").unwrap();
+        profile.launcher.account_concurrency = 120;
+        let run = run_simulation(profile, seed, async |world| {
+            world.limit_machines(7, 1.0);
+            world.change_faults(|faults| faults.congestion_delay = Duration::from_millis(delay_ms));
+            let (ratio, counters) = (run_with_cost_limit(&world, &workload, 0.2, true).await?.1, world.get_counters());
+            anyhow::Ok(
+                (1.0 - 1.0 / ratio) * counters.usage.worker_seconds / f64::from(counters.max_running_worker_count),
+            )
+        });
+        run.unwrap()
     };
-    assert_eq!(count_deleted_results(1), 0, "control");
-    assert_eq!(count_deleted_results(8), 0, "gc has deleted the input of a paused client");
+    assert!(measure_excess_seconds(0, 0) <= 10.0, "control");
+    assert!((0..8).all(|seed| measure_excess_seconds(400, seed) <= 10.0), "the query was stopped late");
 }

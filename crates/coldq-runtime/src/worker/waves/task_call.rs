@@ -17,7 +17,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::MIN_LEASE_INTERVAL;
 use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin};
-use crate::heartbeat::{HeartbeatBody, Lease, MAX_RENEWAL_INTERVAL, WorkerProgress, WorkerState, encode_heartbeat};
+use crate::heartbeat::{
+    HeartbeatBody, Lease, MAX_RENEWAL_INTERVAL, ORPHAN_INTERVAL, WorkerProgress, WorkerState, encode_heartbeat,
+};
 use crate::plan::{Reply, Role, TaskCall, TaskId};
 use crate::scratch::delete_locations;
 use crate::usage_ledger::create_usage;
@@ -30,8 +32,6 @@ use crate::worker::registration::{COST_CHECK_INTERVAL, RecordedUsage};
 const REFUSAL_DELAY: Duration = Duration::from_millis(50);
 /// The median invocation starts after this.
 const START_DELAY: Duration = Duration::from_millis(290);
-/// Between the heartbeats of a call whose parent was replaced. They are then the only record of its duration.
-const ORPHAN_INTERVAL: Duration = Duration::from_millis(1200);
 /// For the renewal's PUT.
 const LEASE_MARGIN: Duration = Duration::from_millis(700);
 /// An invocation is contended if it has waited this many times as long for a core as it has used one. With 6, a scan on
