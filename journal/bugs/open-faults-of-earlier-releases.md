@@ -14,7 +14,7 @@ Test files are strict expected failures in `tests/known_issues/`; "simulation" i
 | K37, K38 | Missed targets of speed; slow planning | `docs/performance.md` has the figures. `optimize` [indexes once for each batch](../concurrent-optimize.md) | None: they need many machines |
 | K40 | A late placeholder of a failed `COPY` blocks a refresh | [Open](paused-client-confirms-deleted-export.md). The error names the file to delete | None: it needs a PUT that the store runs late |
 | K44 | A timeout's outcome is unknown | [No fix is possible](../limits-without-a-fix.md#an-unknown-outcome-if-the-store-is-slow-at-the-deadline) | `test_statement_report_issues.py` |
-| K46, K47, K49, K50, K75, K76 | The cost limit's bounds are missed; extra watchdogs; a late scratch object | [Open](../limits-without-a-fix.md#workers-that-only-their-caller-can-see-k46-to-k48-k75-k76) | Simulation |
+| K46, K47, K49, K50, K75, K76 | The cost limit's bounds are missed; extra watchdogs; a late scratch object | [Narrowed](cost-limit-missed-its-bounds.md), and [partly open](../limits-without-a-fix.md#workers-that-only-their-caller-can-see-k46-to-k48-k75-k76) | Simulation |
 | K52 | JDBC cannot cancel a write | [Open](../jdbc-without-the-driver.md) | None: the driver has never been run |
 | K53 | A `LIMIT` with a filter is refused for the cost of a whole scan | [Fixed up to 10,000 rows](small-limit-was-refused-for-a-whole-scan.md). The estimate is open. The filter may keep only the last rows | `test_estimate_issues.py` |
 | K56, K57 | Rare SQL forms are refused | Open; no fix was tried | `test_sql_issues.py`, `test_join_issues.py` |

@@ -9,7 +9,7 @@
 |---|---|---|
 | K81, a Flight SQL cancellation accepted any error | 30 runs gave a cancellation, or `Unavailable` after the server's exit | It requires those messages |
 | K81, the shell's Ctrl-C test waits for an echo | Without the wait, 5 of 15 runs failed | Kept. The terminal may not yet have delivered the Ctrl-C, and no shell can act on it then |
-| K80, four timeout tests use 2 workers | With the default width on four cores, 2 of 8 runs failed, both in the timeline tests. In one, the starved store confirmed no timeout | Each has its 480 workers again in a `slow` variant, since they starve the store. [A failed query now always has a timeline](failed-query-had-no-timeline.md) |
+| K80, four timeout tests use 2 workers | With the default width on four cores, 2 of 8 runs failed, both in the timeline tests. In one, the starved store confirmed no timeout | Each has its 480 workers again in a `slow` variant, since they starve the store. All four passed in one run on six busy cores. [A failed query now always has a timeline](failed-query-had-no-timeline.md) |
 | K79, the promise check's Iceberg writer stores a version hint | Without a hint, a pattern is refused by design | A third table has no hint. Each commit is added by its metadata file, and each read by a pattern must be refused |
 | K77, the test of a partial partition records up to four histories | The cut blocks only replies, so a write fails only if a gateway sends one before it has changed to a relay | Kept. Every history must be linearizable, and one must still have a failed request. Requiring that of the first would require the store to fail |
 | K85, `worker_on_an_overloaded_machine_is_not_slow` was deleted | Its rule had moved from the parent to the worker, untested | Restored for `classify_speed`. The other two tests checked policies that no longer exist |

@@ -1,4 +1,4 @@
-"""An open bug of the estimate, by which `--max-cost` refuses a query."""
+"""An open bug of the estimate that `--dry-run` prints."""
 
 import pytest
 
