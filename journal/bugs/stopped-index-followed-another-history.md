@@ -26,5 +26,8 @@ The test of the second choice found that `accept-index-loss` let two replicas wi
 
 **Limit.** Store nodes without any record, because their disks are new or have only run an earlier release, object to nothing.
 
+**Regression.** The model that tested this fix (FXO2) made three clouds with one history wait. A leader that committed only its blank entry no longer counts (`leader_of_one_replica_counts_only_if_it_has_written`),
+and a silent store node no longer blocks a group if the others have no records. A restore still waits if its store nodes were copied before a new leader wrote, and one index node after: those disks are a fork's.
+
 **Tests.** `fork_of_an_idle_stopped_cluster_is_not_followed`, which was an expected failure; `fork_of_an_idle_stopped_cluster_is_followed_at_the_operators_request`;
 `stopped_cluster_follows_its_own_leader_that_only_one_replica_knows`.

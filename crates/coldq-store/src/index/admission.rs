@@ -26,7 +26,7 @@ const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Replica {
     pub async fn check_group_space(&self, command: &Command) -> StoreResult<()> {
-        let is_admitted = match (command, self.fetch_group_space_level().await) {
+        let is_admitted = match (command, self.get_group_space_level()) {
             (_, SpaceLevel::Sufficient) => true,
             (
                 Command::PutObject {
@@ -43,23 +43,32 @@ impl Replica {
             (Command::PutObject { .. } | Command::PutPart { .. } | Command::CreateUpload { .. }, _) => false,
             _ => true,
         };
-        if is_admitted { Ok(()) } else { Err(StoreError::DiskFull) }
+        if is_admitted || Box::pin(self.has_space_with_late_follower()).await {
+            Ok(())
+        } else {
+            Err(StoreError::DiskFull)
+        }
     }
 
-    async fn fetch_group_space_level(&self) -> SpaceLevel {
+    fn list_space_levels(&self) -> Vec<SpaceLevel> {
         let mut levels = self.network.list_peer_space_levels();
         levels.push(self.disk_space.get_level());
         levels.sort_unstable();
-        let level = levels[levels.len().saturating_sub(self.nodes.len() / 2 + 1)];
-        // A follower that is late has no current report, and may complete a quorum that has space.
-        let may_be_sufficient = levels.len() < self.nodes.len() && levels.contains(&SpaceLevel::Sufficient);
-        if level < SpaceLevel::Sufficient && may_be_sufficient && Box::pin(self.has_quorum_with_space()).await {
-            return SpaceLevel::Sufficient;
-        }
-        level
+        levels
     }
 
-    async fn has_quorum_with_space(&self) -> bool {
+    fn get_group_space_level(&self) -> SpaceLevel {
+        let levels = self.list_space_levels();
+        levels[levels.len().saturating_sub(self.nodes.len() / 2 + 1)]
+    }
+
+    /// A follower that is late has no current report, and may complete a quorum that has space.
+    async fn has_space_with_late_follower(&self) -> bool {
+        let levels = self.list_space_levels();
+        if levels.len() == self.nodes.len() || !levels.contains(&SpaceLevel::Sufficient) {
+            // The follower may have reported since the first check.
+            return self.get_group_space_level() == SpaceLevel::Sufficient;
+        }
         let calls = self.list_peers().into_iter().map(|node| self.network.fetch_status(node, LATE_FOLLOWER_TIMEOUT));
         let statuses = join_all(calls).await.into_iter().flatten().chain([self.get_status()]);
         let has_space = |status: &ReplicaStatus| !status.is_learner && status.space_level == SpaceLevel::Sufficient;

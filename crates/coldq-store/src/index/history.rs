@@ -138,7 +138,7 @@ pub fn find_replica_with_obsolete_blanks(histories: &[&History]) -> Option<usize
 /// A leader writes only once a peer holds its first entry, so a peer has an old disk, or the replica is from a fork.
 pub fn find_leader_of_one_replica(histories: &[&History]) -> Option<(usize, LeaderIdOf<RaftTypes>)> {
     histories.iter().enumerate().filter(|(_, history)| !history.is_current).find_map(|(index, history)| {
-        let leader_id = history.last_write_id.max(history.committed_id)?.leader_id;
+        let leader_id = history.last_write_id?.leader_id;
         let peers = [&histories[..index], &histories[index + 1..]].concat();
         let has_seen_leader = |peer: &&History| {
             peer.last_id.is_some_and(|log_id| log_id.leader_id >= leader_id) || peer.voted_leader_id == Some(leader_id)

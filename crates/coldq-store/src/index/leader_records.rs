@@ -62,7 +62,8 @@ impl Replica {
         let ask_node = |peer| call_store_node::<Option<bool>>(peer, BlockRequest::HasIndexTerm { group, term });
         let replies = join_all(peers.iter().map(ask_node)).await;
         // Store nodes without any record are new, or have only run an earlier release.
-        if replies.contains(&Some(Some(true))) || replies.iter().all(|reply| *reply == Some(None)) {
+        let has_no_record = replies.contains(&Some(None)) && !replies.contains(&Some(Some(false)));
+        if replies.contains(&Some(Some(true))) || has_no_record {
             return None;
         }
         let addresses = self.topology.get_addresses(Role::Index);

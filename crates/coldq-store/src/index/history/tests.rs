@@ -207,3 +207,14 @@ fn every_conflict_within_one_history_discards_one_replica_and_no_write() {
     }
     assert!(conflict_count > 0);
 }
+
+#[test]
+fn leader_of_one_replica_counts_only_if_it_has_written() {
+    let create_id = |term, index| LogId::new(LeaderIdOf::<RaftTypes>::new(Term(term), 0), index);
+    let peer = History { last_id: Some(create_id(1, 5)), ..History::default() };
+    for (last_write_id, expected_index) in [(create_id(1, 5), None), (create_id(2, 7), Some(0))] {
+        let last_id = Some(create_id(2, 7));
+        let history = History { last_id, committed_id: last_id, last_write_id: Some(last_write_id), ..peer.clone() };
+        assert_eq!(find_leader_of_one_replica(&[&history, &peer, &peer]).map(|(index, _)| index), expected_index);
+    }
+}
