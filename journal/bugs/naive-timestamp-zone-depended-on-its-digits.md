@@ -6,7 +6,11 @@
 - First fix, undone: the `unit` chose the type, and with it the zone. Equal values of different units then differed, and both `ns` readings differed from DuckDB's, which binds every `pandas.Timestamp` as a `TIMESTAMP`.
   The model that tested it found FXL4: a `TIMESTAMP_NS` parameter made each join, `date_diff` or `coalesce` with 9999-12-31 fail.
 - Fix: `naive_timestamps.rs` binds the statement with microseconds first, and uses that plan if it is exact. Otherwise a second binding has the nanoseconds, and repeats the zone of each conversion of the first.
-  If their conversions differ, the statement is refused. Outside UTC a result column keeps the unit's type, because a variable or a table would otherwise get its later zone from the digits.
+  If their conversions differ, the statement is refused. A result column keeps the unit's type, because a variable or a table would otherwise get its type from the digits.
+- The model that tested that fix found two regressions. FXN2: in UTC the result column's type did follow the digits, so later insertions lost nanoseconds; that shortcut is gone.
+  FXN3: an unrelated comparison with a date caused the refusal. It now applies only if the parameter's type changes the number of conversions that read UTC.
+- Open (FXN4): a stored value's later zone depends on its unit, and a selected `coalesce` with the year 9999 fails. A stored `TIMESTAMP` would lose nanoseconds, and a `TIMESTAMP_NS` is local time in DuckDB.
+  The expected failures are in `tests/known_issues/test_parameter_issues.py`.
 - Rejected without a trial: a mark on the literal, which constant folding, subqueries and lists lose. Local time for all units, which contradicts DuckDB and 75d8752 for ordinary values.
   Refusing all values with nanoseconds outside UTC, which includes nearly every time of a tick.
 - Cost: outside UTC, such a statement is bound twice. A value with nanoseconds is UTC beside a `TIMESTAMPTZ_NS`, where 75d8752 read local time. A `TIMESTAMP_NS` result still cannot hold a year above 2262.

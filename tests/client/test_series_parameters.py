@@ -90,3 +90,15 @@ def test_arrow_timestamp_in_nanoseconds_is_local_time(connection):
 def test_nanosecond_parameter_is_combined_with_the_year_9999(connection, clause, time_zone):
     sql = f"SELECT count(*) FROM (VALUES (TIMESTAMP '2026-02-01'), (TIMESTAMP '9999-12-31')) t(valid_to) {clause}"
     assert connection.sql(sql, [NAIVE_TIME.as_unit("ns")], time_zone=time_zone).to_rows() == [(2,)]
+
+
+@pytest.mark.parametrize("time_zone", ["UTC", "America/New_York"])
+def test_type_of_a_stored_timestamp_does_not_depend_on_its_last_digits(connection, time_zone):
+    sql = "CREATE OR REPLACE TEMP TABLE stored AS SELECT $1 AS ts"
+    connection.sql(sql, [NAIVE_TIME.as_unit("ns")], time_zone=time_zone)
+    assert connection.sql("SELECT typeof(ts) FROM stored").to_rows() == [("TIMESTAMP_NS",)]
+
+
+def test_nanosecond_parameter_is_accepted_beside_a_date_filter(connection):
+    sql = "SELECT count(*) FROM samples WHERE ts >= DATE '2026-01-05' AND ts::TIMESTAMPTZ < $1"
+    assert connection.sql(sql, [NAIVE_TIME + pandas.Timedelta(1)], time_zone="America/New_York").to_rows() == [(1,)]

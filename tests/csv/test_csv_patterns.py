@@ -112,3 +112,10 @@ def test_malformed_file_fails_only_the_queries_that_read_it(files, malformed_day
     for clause in ["", "LIMIT 1", f"WHERE day = {malformed_day}", "WHERE day = 2 OR size = 1"]:
         process = files.cloud.run_command("query", f"{sql} {clause}", check=False)
         assert process.returncode == 1 and f"day={malformed_day}/{name}" in process.stderr
+
+
+def test_files_with_ambiguous_values_stay_in_the_sample(files):
+    for day in range(10, 50):
+        files.put_text(f"day={day}/t.csv", "id,d\n" + ("" if day == 10 else "1,9/1/2026\n2,10/1/2026\n"))
+    process = files.cloud.run_command("query", f"SELECT max(d) FROM '{files.url}*/t.csv' WHERE day = 11", check=False)
+    assert process.returncode == 1 and "is ambiguous" in process.stderr

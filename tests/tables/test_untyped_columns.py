@@ -10,6 +10,7 @@ COLUMNS = {"day": [1, 1, 2], "id": [1, 2, 3], "c": [None] * 3}
 DEFAULT_SQL = "SELECT DISTINCT coalesce(c, '007') FROM {}"
 QUERIES = [
     "SELECT coalesce(c, '007'), typeof(c), c + 1, upper(c), c IS NULL, coalesce(c, DATE '2026-01-05') FROM t",
+    "SELECT bit_count(c), make_timestamp_ms(c) FROM t",
     "SELECT c FROM t UNION ALL SELECT '007'",
     "SELECT sum(c), max(c), count(c), count(DISTINCT c), avg(c), min(id) FROM t",
     "SELECT c, count(*) FROM t GROUP BY c",
@@ -73,3 +74,12 @@ def test_materialized_view_follows_the_type_of_a_later_file(table):
     url_query = query.replace("FROM t", f"FROM '{table.url}/*.parquet'")
     for source in ["v", f"({query})", f"({url_query})"]:
         assert table.run_sql(f"FROM {source} ORDER BY day") == ["1,7,", "2,7,", "3,5,5"]
+
+
+def test_materialized_view_keeps_an_untyped_column(table):
+    table.run_sql("CREATE MATERIALIZED VIEW v PARTITION BY day AS FROM t")
+    table.run_sql("CREATE MATERIALIZED VIEW w PARTITION BY day AS FROM v")
+    for _ in range(2):
+        assert [table.run_sql(DEFAULT_SQL.format(name)) for name in "vw"] == [["007"]] * 2
+        assert table.run_sql("FROM w ORDER BY id") == ["1,1,", "1,2,", "2,3,"]
+        table.cloud.run_command("table", "refresh")

@@ -22,7 +22,7 @@ use itertools::Itertools;
 
 use crate::files::{CsvFile, fetch_chunks, list_files, refuse_archived_files};
 use crate::format::Format;
-use crate::inference::{Sample, infer_format};
+use crate::inference::{Sample, check_structure, infer_format};
 use crate::partitions::{add_partition_columns, is_partition_filter, select_ranges};
 use crate::ranges::{FileRange, TextStatistics};
 use crate::text::{BLOCK_BYTES, TextReader, count_line_ends};
@@ -154,15 +154,15 @@ impl CsvTable {
             }
         }
         let mut result = infer_sampled_format(options, &samples);
-        if may_exclude_files && result.is_err() && !samples.is_empty() {
-            samples.retain(|sample| {
-                let error = infer_sampled_format(options, std::slice::from_ref(sample)).err();
-                error.map(|error| malformed_files.push((Arc::clone(&sample.file), format!("{error:#}")))).is_none()
+        if may_exclude_files && result.is_err() {
+            // A file with ambiguous values stays, since the others may lack what makes inference refuse them.
+            samples.retain(|FileSample { file, reader, .. }| {
+                let error = check_structure(options, Sample::new(&file.location.to_string(), reader)).err();
+                error.map(|error| malformed_files.push((Arc::clone(file), format!("{error:#}")))).is_none()
             });
-            if !samples.is_empty() {
-                result = infer_sampled_format(options, &samples).or(result);
-            }
-        } else if samples.is_empty() {
+            result = infer_sampled_format(options, &samples).or(result);
+        }
+        if malformed_files.len() > samples.len() {
             bail!("{}", malformed_files[0].1);
         }
         let mut format = result?;

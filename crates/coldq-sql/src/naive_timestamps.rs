@@ -2,7 +2,7 @@
 //!
 //! A `TIMESTAMPTZ_NS` reads a `TIMESTAMP` as UTC, and a `TIMESTAMP_NS` as local time. So the statement is bound with
 //! microseconds first, and a binding with nanoseconds repeats the zones that the first one has chosen.
-//! Invariant: neither the unit nor the digits of such a parameter decide a zone.
+//! Invariant: neither the unit nor the digits of such a parameter decide a zone within its statement.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -27,6 +27,10 @@ impl ZoneChoices {
     /// Call it before each binding.
     pub fn clear_choices(&self) {
         self.choices.borrow_mut().clear();
+    }
+
+    fn count_utc_choices(&self) -> usize {
+        self.choices.borrow().iter().filter(|&&is_utc| is_utc).count()
     }
 
     /// Returns true if the next conversion, to an instant in nanoseconds or not, reads its `source` as UTC.
@@ -57,33 +61,37 @@ fn narrow_parameters(options: &SqlOptions) -> Result<(SqlOptions, bool)> {
     Ok((narrow_options, is_exact))
 }
 
-/// Calls `bind` once, unless the session is outside UTC and `options` has a naive timestamp parameter in nanoseconds.
+/// Calls `bind` once, unless `options` has a naive timestamp parameter in nanoseconds.
 pub(crate) fn bind_naive_timestamps(
     options: &SqlOptions,
     time_zone: &str,
     bind: impl Fn(&SqlOptions, &Rc<ZoneChoices>) -> Result<BoundQuery>,
 ) -> Result<BoundQuery> {
-    let narrow_choices = Rc::default();
+    let narrow_choices = Rc::<ZoneChoices>::default();
     if options.naive_timestamp_parameters.is_empty() {
         return bind(options, &narrow_choices);
     }
     let (narrow_options, is_exact) = narrow_parameters(options)?;
-    if time_zone == UTC {
-        return bind(if is_exact { &narrow_options } else { options }, &narrow_choices);
+    if time_zone == UTC && !is_exact {
+        return bind(options, &narrow_choices);
     }
-    let narrow_query = bind(&narrow_options, &narrow_choices)?;
-    let choices = Rc::new(ZoneChoices { expected_choices: narrow_choices.choices.take(), ..ZoneChoices::default() });
-    let query = bind(options, &choices);
-    // The type of a stored value decides its zone later, so it must not depend on the digits.
+    let (narrow_query, plain_choices) = (bind(&narrow_options, &narrow_choices)?, Rc::<ZoneChoices>::default());
+    let query = bind(options, &plain_choices);
+    // A stored value keeps its type, which must not depend on its digits.
     let list_types =
         |query: &BoundQuery| query.plan.schema().fields().iter().map(|field| field.data_type().clone()).collect_vec();
     if is_exact && !query.as_ref().is_ok_and(|query| list_types(query) != list_types(&narrow_query)) {
         return Ok(narrow_query);
     }
-    if query.is_ok() && choices.expected_choices.contains(&true) && choices.expected_choices != choices.choices.take() {
+    if time_zone == UTC || query.is_err() || plain_choices.count_utc_choices() == narrow_choices.count_utc_choices() {
+        return query;
+    }
+    let choices = Rc::new(ZoneChoices { expected_choices: narrow_choices.choices.take(), ..ZoneChoices::default() });
+    let query = bind(options, &choices)?;
+    if choices.expected_choices.contains(&true) && choices.expected_choices != choices.choices.take() {
         return plan_err!(
             "a naive timestamp parameter with nanoseconds may be in UTC or in {time_zone} here; give it a time zone"
         );
     }
-    query
+    Ok(query)
 }

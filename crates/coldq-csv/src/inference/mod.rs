@@ -54,6 +54,12 @@ impl<'a> Sample<'a> {
     }
 }
 
+/// Fails if the lines of `sample` cannot be split into rows of one length. Its values are not examined.
+pub(crate) fn check_structure(options: &CsvOptions, sample: Sample<'_>) -> Result<()> {
+    let layout = infer_layout(options, &sample, &[sample]).map_err(|error| sample.locate_error(error))?;
+    sample.split_rows(&layout).map(drop)
+}
+
 pub(crate) fn infer_format(options: &CsvOptions, samples: &[Sample<'_>]) -> Result<Format> {
     ensure!(options.columns.is_none() || options.types.is_none(), "read_csv takes only one of `columns` and `types`");
     for format in options.date_format.iter().chain(&options.timestamp_format) {

@@ -26,6 +26,8 @@ pub(crate) struct BoundPartitions {
     relation: Relation,
     column_masks: Vec<LeafMasks>,
     pub partition_column_index: usize,
+    /// The columns of untyped NULLs, which `relation` and the stored rows have as `INTEGER`s.
+    untyped_indices: Vec<usize>,
     pub inputs: Vec<ViewInput>,
 }
 
@@ -143,7 +145,10 @@ impl Binder<'_> {
             self.bind_shared_view(input, &views[index].query)?;
         }
         let mut relation = self.bind_query(&views[index].query)?.apply_alias(Some(&views[index].alias))?;
-        for column in relation.columns.iter_mut().filter(|column| column.value.data_type == DataType::Null) {
+        let untyped_indices =
+            relation.columns.iter().positions(|column| column.value.data_type.is_null()).collect_vec();
+        for &index in &untyped_indices {
+            let column = &mut relation.columns[index];
             column.value = self.resolver.prepare_result(&column.value)?;
         }
         let (relation, column_masks) = self.resolve_types(relation)?;
@@ -171,7 +176,13 @@ impl Binder<'_> {
             plan_datafusion_err!("the partitions of `{column_name}` cannot be computed separately: {cause}")
         })?;
         let relation = Relation { plan: restricted.plan, ..relation };
-        Ok(BoundPartitions { relation, column_masks, partition_column_index, inputs: restricted.inputs })
+        Ok(BoundPartitions {
+            relation,
+            column_masks,
+            partition_column_index,
+            untyped_indices,
+            inputs: restricted.inputs,
+        })
     }
 
     pub(super) fn bind_materialized_view(&mut self, name: &str, view: &MaterializedView) -> Result<Relation> {
@@ -182,7 +193,7 @@ impl Binder<'_> {
             }
             PartitionSource::Error(message) => return plan_err!("{message}"),
         };
-        let BoundPartitions { relation: computed, column_masks, partition_column_index, .. } =
+        let BoundPartitions { relation: computed, column_masks, partition_column_index, untyped_indices, .. } =
             self.bind_partitions(name, view, ranges)?;
         let is_sorted = computed.order.requested_key_count > 0;
         let mut stored = match stored_table {
@@ -217,6 +228,9 @@ impl Binder<'_> {
         for (column, masks) in relation.columns.iter_mut().zip_eq(column_masks) {
             column.table_name = Some(name.to_owned());
             column.value = mark_types(column.value.clone(), &column.name, masks)?;
+        }
+        for index in untyped_indices {
+            relation.columns[index].value = Typed::create_null(&DataType::Null)?;
         }
         self.rename_columns(relation)
     }

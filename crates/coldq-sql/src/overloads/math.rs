@@ -42,6 +42,7 @@ impl Resolver {
             ("signbit", [value]) => {
                 self.compare(&self.coerce_to_double(value)?.read_bits()?, Operator::Lt, &Typed::from_value(0_i64))?
             }
+            ("bit_count", [value]) if value.data_type.is_null() => self.cast(value, &DataType::Int8)?,
             ("bit_count", [value]) if value.data_type.is_integer() => {
                 let bit_count = 8 * value.data_type.primitive_width().unwrap_or_default() as i64;
                 let word =

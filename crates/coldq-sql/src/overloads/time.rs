@@ -40,6 +40,9 @@ impl Resolver {
                 let milliseconds = self.cast(milliseconds, &BIGINT)?;
                 self.calculate(&milliseconds, Arithmetic::Multiply, &Typed::from_value(1000))?.relabel(TIMESTAMP)?
             }
+            ("make_timestamp_ms", [milliseconds]) if milliseconds.data_type.is_null() => {
+                self.cast(milliseconds, &TIMESTAMP)?
+            }
             ("epoch_ms", [time]) => self.count_since_epoch(time, 1000)?,
             ("epoch_us", [time]) => self.count_since_epoch(time, MICROSECONDS_PER_SECOND)?,
             ("epoch_ns", [time]) => self.count_since_epoch(time, NANOSECONDS_PER_SECOND)?,
