@@ -4,10 +4,12 @@
 
 | ID | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|
-| UPG8 | If the first start after the upgrade had another cloud's index, the store nodes deleted their blocks, so the right backup could not restore the objects | The previous release's marker names no index, and the first index was taken for the owner | That index owns the disk's blocks only if it knows one of them. Block IDs are random | `index_of_another_cloud_sweeps_no_blocks_of_a_disk_with_the_previous_releases_markers` |
+| UPG8 | If the first start after the upgrade had another cloud's index, the store nodes deleted their blocks, so the right backup could not restore the objects | The previous release's marker names no index, and the first index was taken for the owner | That index owns the disk's blocks only if it knows one that was there at the node's start. Block IDs are random | `index_of_another_cloud_sweeps_no_blocks_of_a_disk_with_the_previous_releases_markers` |
 | UPG4 | `table add` took a saved result, and `gc --result-retention` deleted the table's files | Only patterns were checked, since a query may read a result by its URL | `table add` refuses it, and names `CREATE TABLE ... AS` | `test_saved_result_cannot_become_a_table` |
 | UPG5 | With one store node two days ahead, `gc` deleted the files of an open transaction, whose `COMMIT` failed | A write's age came from the store's clock alone. So did that of a `COPY`'s staged files | The client's clock must agree within an hour, as for retentions | `test_one_wrong_clock_in_the_store_deletes_no_files_of_a_running_write` |
 | UPG6 | A full disk in the first `cloud up` left an empty `cluster-secret`, which failed every later start | The file was written in place | It is linked to its name once it is complete | `test_start_that_cannot_write_its_secret_does_not_block_the_next` |
+
+The first fix of UPG8 accepted any known block. The model that tested it (FXO3) uploaded during the start, and lost objects again. That is a race, so its test checks the list of blocks.
 
 **Limits.** A disk that holds only garbage at the upgrade keeps it. A table that an earlier release added on a result still opens and refreshes, and the changelog says to copy it.
 A write has no time from its client, so a clock that is a day *behind* where its files are stored still makes it look old. Its commit then fails, and says so.

@@ -3,7 +3,7 @@
 //! A file holds the block's bytes and then one CRC-32 per 16 KiB chunk, so a ranged read fetches and verifies only the
 //! chunks that it overlaps. The checksums are seeded with the block ID, which also exposes a misplaced file.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
@@ -63,6 +63,7 @@ pub struct BlockDisk {
     directory: Arc<DataDirectory>,
     /// These files stay until they are replaced, because their other chunks may be the only intact ones.
     corrupt_blocks: Mutex<HashSet<BlockId>>,
+    unattributed_blocks: Mutex<HashMap<GroupIndex, Vec<BlockId>>>,
     /// Some file systems, such as tmpfs, refuse `RWF_NOWAIT`.
     supports_nowait: AtomicBool,
     recent_ranges: RecentRanges,
@@ -73,6 +74,7 @@ impl BlockDisk {
         let disk = Self {
             directory,
             corrupt_blocks: Mutex::default(),
+            unattributed_blocks: Mutex::default(),
             supports_nowait: true.into(),
             recent_ranges: RecentRanges::new(),
         };
@@ -80,6 +82,11 @@ impl BlockDisk {
         create_directory(&disk.get_incoming_path())?;
         create_directory(&disk.directory.path.join(FOUNDED_GROUPS_DIRECTORY))?;
         fs::read_dir(disk.get_incoming_path())?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
+        for group in 0..group_count {
+            if fs::metadata(disk.get_founding_marker_path(group)).is_ok_and(|marker| marker.len() == 0) {
+                disk.unattributed_blocks.lock().insert(group, Vec::from_iter(disk.list_blocks(group)?));
+            }
+        }
         Ok(disk)
     }
 
@@ -103,10 +110,10 @@ impl BlockDisk {
         self.get_founding_marker_path(group).try_exists()
     }
 
-    /// Returns the files whose index is unknown, because the marker is the empty one of an earlier release.
-    pub fn list_unattributed_blocks(&self, group: GroupIndex) -> io::Result<Vec<BlockId>> {
-        let is_empty = fs::metadata(self.get_founding_marker_path(group)).is_ok_and(|marker| marker.len() == 0);
-        Ok(if is_empty { Vec::from_iter(self.list_blocks(group)?) } else { Vec::new() })
+    /// Returns the files that the disk had at its start, while the marker is the empty one of an earlier release. Later
+    /// ones belong to the present index, whichever that is.
+    pub fn list_unattributed_blocks(&self, group: GroupIndex) -> Vec<BlockId> {
+        self.unattributed_blocks.lock().get(&group).cloned().unwrap_or_default()
     }
 
     /// Notes that `group` works with `index_id`. Returns the last epoch of the files that this disk had when that index
@@ -126,6 +133,7 @@ impl BlockDisk {
             }
         };
         write_file_atomically(&path, &serde_json::to_vec(&(index_id, epoch))?)?;
+        self.unattributed_blocks.lock().remove(&group);
         Ok(epoch)
     }
 
@@ -362,6 +370,23 @@ fn read_bytes(file: &File, offset: usize, size: usize, alignment: usize, flags: 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rpc::Identity;
+    use crate::topology::Role;
+
+    #[test]
+    fn block_that_is_written_after_the_upgrade_does_not_show_the_owner_of_earlier_ones() -> anyhow::Result<()> {
+        let (path, identity) = (tempfile::tempdir()?, Identity { role: Role::Store, node_index: 0, group_count: 1 });
+        let directory = Arc::new(DataDirectory::open(path.path(), identity, 0)?);
+        let (old_disk, old_id) = (BlockDisk::open(directory.clone(), 1)?, BlockId::generate(0, 7));
+        old_disk.write_block(old_id, b"old", WriteMode::Cached)?;
+        fs::write(old_disk.get_founding_marker_path(0), "")?;
+
+        let disk = BlockDisk::open(directory, 1)?;
+        disk.write_block(BlockId::generate(0, 9), b"new", WriteMode::Cached)?;
+
+        assert_eq!(disk.list_unattributed_blocks(0), [old_id]);
+        Ok(())
+    }
 
     #[test]
     fn every_read_mode_returns_the_range_and_detects_a_flipped_bit() -> anyhow::Result<()> {

@@ -105,8 +105,7 @@ impl BlockNode {
 
     /// Returns true if the disk has files whose index it has not recorded, and the present index knows none of them.
     async fn check_is_index_unrelated(&self, group: GroupIndex) -> StoreResult<bool> {
-        let disk = self.disk.clone();
-        let ids = run_blocking(move || disk.list_unattributed_blocks(group)).await?;
+        let ids = self.disk.list_unattributed_blocks(group);
         for ids in ids.chunks(MAX_BATCH_FILE_COUNT) {
             let FileOwners { owners, .. } = self.index.run_query(group, None, Query::LocateFiles(ids.to_vec())).await?;
             if owners.iter().any(|owner| !matches!(owner, FileOwner::Unknown)) {
