@@ -17,6 +17,7 @@ from harness.process import build_environment, run_coldq, wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request, start_proxy
 from harness.tools import create_faketime_variables
+from tests.support.attempts import disable_backup_attempts
 from tests.support.backups import copy_paths, read_insertions
 
 LARGE_SQL = "SELECT random() AS r FROM range(200000)"
@@ -85,13 +86,6 @@ def start_sql(cloud, sql):
 
 def list_table_files(cloud):
     return [path for path in list_paths(cloud, "catalog/data/") if path.endswith(".parquet")]
-
-
-def disable_backup_attempts(cloud):
-    """Each write then stores only the files that it commits, so that `gc` may delete none."""
-    names = ["replaces_stragglers", "steals_overdue_tasks", "races_final_task", "invokes_twins"]
-    policy = dict.fromkeys(names, False) | {"max_piece_count": 1}
-    return replace(cloud, variables={**cloud.variables, "COLDQ_POLICY": json.dumps(policy)})
 
 
 def test_foreign_objects_under_the_catalog_survive(installation, proxied_cloud):

@@ -12,6 +12,7 @@ from pyarrow import parquet
 from harness.cloud import create_boto3_client, list_scratch_buckets
 from harness.objects import list_paths, read_object
 from harness.process import wait_until
+from tests.support.attempts import disable_backup_attempts
 from tests.support.template_policies import RESOURCES, Principal, hash_user_name, start_account
 
 BOB_QUERY_ID, WRITER_QUERY_ID = (f"e5c00000000{digit}{hash_user_name('bob')}12345678" for digit in "01")
@@ -258,6 +259,6 @@ def test_doctor_passes_and_tells_whether_the_role_can_change_tables(assume_role,
 def test_analyst_exports_rows_only_to_an_own_directory_and_leaves_no_staged_copy(assume_role, name, row_count):
     cloud, other, url = assume_role("analyst"), assume_role("analyst", "bob"), f"s3://coldq/exports/alice/{name}"
     assert "AccessDenied" in other.run_command("query", f"COPY (SELECT 1) TO '{url}'", check=False).stderr
-    cloud.run_command("query", f"COPY (FROM range({row_count})) TO '{url}'")
+    disable_backup_attempts(cloud).run_command("query", f"COPY (FROM range({row_count})) TO '{url}'")
     assert other.run_command("query", f"SELECT count(*) AS n FROM '{url}'").stdout == f"n\n{row_count}\n"
     assert list_paths(cloud, "catalog/data/") == list_paths(cloud, "results/coldq-staged") == []
