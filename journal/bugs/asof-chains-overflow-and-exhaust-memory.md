@@ -21,9 +21,8 @@ So strings and integers of up to 32 bits keep it, and few-valued `BIGINT`s pay t
 
 **Regressions of K33's fix,** found by the model that tested it. FXJ3: the changes were found by their bits, so a run of 0.0 and -0.0 took quadratic time. The search now reads a column with one zero (`test_run_of_both_zeros_is_one_price`).
 FXJ2: on a column of two values, the search took 5 to 10 times the CPU time. Integers, which are usually codes, got their former plan again.
-The choice now reads the table's distinct count, if the value is a stored column with one: floats and decimals are searched above 32 values, and integers above 256.
-These limits are estimates, not measured optima. Other values are still chosen by type, so computed floats of few values keep the cost
-(`test_changes_of_a_stored_number_are_searched_only_if_it_has_many_values`). A choice at run time would need a further scan of the right input, and was not built.
+Stored integers are searched if the table's distinct count exceeds 256, which is an estimate and no measured optimum (`test_changes_of_a_stored_integer_are_searched_only_if_it_has_many_values`).
+Trying each value of floats with a count of up to 32 [was undone](estimates-chose-quadratic-joins.md), so floats and decimals of few values keep the cost. A choice at run time would need a further scan of the right input, and was not built.
 
 **FXJ5,** found by the same model: bounds did not pass through `UNION ALL`, so SPD1 remained above one. They now do (`test_shifted_timestamp_of_a_dropped_row_of_a_union_does_not_overflow`).
 Two remedies for timestamps without bounds were designed and rejected. Running such joins separately would scan the quotes once for each horizon whenever the left input is a CSV file or a materialized table.

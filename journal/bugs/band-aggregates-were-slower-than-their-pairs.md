@@ -1,6 +1,7 @@
 # Band aggregates with few pairs were slower than listing them
 
 **Found by** the model that tested the fix of [LIM13](aggregate-over-a-bucket-join-lists-every-pair.md) (FXM1), and the one that tested as an analyst (USR1, USR2). All three are regressions.
+The planner's guesses in this note made other queries quadratic, and [were deleted](estimates-chose-quadratic-joins.md), except that an integer numbers the rows. The operator's changes remain.
 
 | ID | Symptom | Cause | Fix |
 |---|---|---|---|

@@ -15,14 +15,15 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | [SPD1](asof-chains-overflow-and-exhaust-memory.md) | A timestamp without statistics overflows in a row that an inner ASOF join drops | `test_asof_chain_issues.py` |
 | [LIM14](tied-ranks-run-in-one-task.md) | Some tied rows stay in one task | `test_band_and_rank_issues.py` |
 | [SQL4, SQL5](bands-list-pairs-or-exhaust-memory.md) | Some band aggregates list their pairs | the same |
-| [USR2](band-aggregates-were-slower-than-their-pairs.md) | An aggregate of stored disjoint intervals is slower than its pairs | the same |
+| [USR1, USR2](estimates-chose-quadratic-joins.md) | An aggregate of disjoint intervals, of a band with fewer matches than horizons, or of a sparse self-join on a bucket is slower than its pairs | the same |
+| [FXP5, FXP8](estimates-chose-quadratic-joins.md) | A band of strings is indexed although its key is unique, and not indexed in an `EXISTS` with a key or behind a possible guard | the same |
 
 ## Found by testing the fixes
 
 | Finder | Symptom | Cause | Test file |
 |---|---|---|---|
 | The model that tested that fix, [FXJ4](bands-list-pairs-or-exhaust-memory.md) | A band aggregate's bound fails in a row whose key has no match | `band/aggregate/bounds.rs` evaluates the bounds of all rows | `test_join_condition_issues.py` |
-| The model that tested that fix, [FXJ2](asof-chains-overflow-and-exhaust-memory.md) | An ASOF join with `<>` on computed floats or decimals of few values is slow. The 5 to 10 times the CPU time were measured on a `BIGINT`, when it had the same plan | `binder/asof.rs` chooses the search of changes by type if the value has no distinct count | the same; it checks the plan |
+| The model that tested that fix, [FXJ2](asof-chains-overflow-and-exhaust-memory.md) | An ASOF join with `<>` on floats or decimals of few values is slow. The 5 to 10 times the CPU time were measured on a `BIGINT`, when it had the same plan | `binder/asof.rs` always searches the changes of these types, because [statistics give no upper bound](estimates-chose-quadratic-joins.md) of the distinct count | the same; it checks the plan |
 
 ## Without a strict test
 

@@ -12,5 +12,5 @@
 - Second fix of the subqueries: each one materialized the outer rows again, with all earlier results. A domain now reads the shared table below the earlier left joins, which has
   the same values. `JoinColumns::detect` also builds no schema, which was 39% of a profile. 200 subqueries fell from 40 to 2.9 CPU seconds. All figures are single runs on a loaded machine.
 - Still open: the plan has a size that is quadratic in the subqueries, and the remaining profile is flat. The expected failure in `tests/known_issues/test_client_limit_issues.py`
-  now allows 1 s instead of 2 s, which an idle machine might meet. `--timeout` ends the planning.
+  compares the `EXPLAIN` text of 100 and 200 subqueries, 0.63 and 2.02 MB, because a limit of CPU time could pass on a faster machine. `--timeout` ends the planning.
 - Tests: `tests/resources/test_statement_limits.py`. `SUMMARIZE` has its first limit of 2 CPU seconds again.

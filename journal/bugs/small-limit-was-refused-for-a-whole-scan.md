@@ -7,3 +7,5 @@
   Scaling by the filter's selectivity was rejected, since that is a guess for most filters.
 - Cost: such a query whose filter matches nothing now runs until the cost limit stops it.
 - Test: `test_small_limit_with_a_filter_is_not_refused_for_the_cost_of_a_whole_scan` in `tests/client/test_command_line.py`.
+- Regression, a lead of the model that tested this fix: it omitted the retrieval fees too, which a scan that matches nothing incurs faster than the cost limit can stop it.
+  They count again, so a small limit on such files is refused as in 75d8752 (`tests/costs/test_retrieval_refusal.py`).

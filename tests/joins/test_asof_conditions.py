@@ -9,7 +9,7 @@ from harness.cloud import start_cloud
 from harness.comparison import assert_tables_equal
 from harness.dataset import load_dataset, write_tables
 from harness.launcher import write_profile
-from tests.support.parquet_files import add_files, read_values
+from tests.support.parquet_files import add_files, encode_file, read_values
 
 CONDITIONS = {
     "other_value": "a.x <> b.x",
@@ -94,15 +94,25 @@ def test_other_integer_code_is_found_without_a_search_of_its_changes(dataset):
     assert ["previous" in plan for plan in plans] == [False, True], plans
 
 
-@pytest.mark.parametrize("convert", [int, float])
 @pytest.mark.parametrize("value_count", [2, 500])
-def test_changes_of_a_stored_number_are_searched_only_if_it_has_many_values(cloud, tmp_path, convert, value_count):
+def test_changes_of_a_stored_integer_are_searched_only_if_it_has_many_values(cloud, tmp_path, value_count):
     """The search sorts the right input for `lag`, whose column is `previous`."""
-    columns = {"ts": range(10_000), "price": [convert(index // 10 % value_count) for index in range(10_000)]}
+    columns = {"ts": range(10_000), "price": [index // 10 % value_count for index in range(10_000)]}
     cloud, _ = add_files(cloud, tmp_path, {"0.parquet": columns})
     sql = "SELECT sum(b.ts) FROM t a ASOF JOIN (FROM t WHERE ts >= 0) b ON a.ts >= b.ts AND a.price <> b.price"
     assert ("previous" in cloud.run_command("query", f"EXPLAIN {sql}").stdout) == (value_count > 2)
     assert read_values(cloud, sql) == [sum(index // 10 * 10 - 1 for index in range(10, 10_000))]
+
+
+@pytest.mark.parametrize("right_input", ["t", "(SELECT ts, abs(price) AS price FROM t UNION ALL FROM t)"])
+def test_changes_of_a_price_are_searched_if_each_row_group_has_few_values(cloud, tmp_path, right_input):
+    rows = encode_file(
+        {"ts": range(10_000), "price": [index // 100 / 4 for index in range(10_000)]}, row_group_size=500
+    )
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": rows})
+    sql = f"SELECT sum(b.ts) FROM t a ASOF JOIN {right_input} b ON a.ts >= b.ts AND a.price <> b.price"
+    assert "previous" in cloud.run_command("query", f"EXPLAIN {sql}").stdout
+    assert read_values(cloud, sql) == [sum(index // 100 * 100 - 1 for index in range(100, 10_000))]
 
 
 def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):

@@ -105,9 +105,27 @@ def test_argument_fails_only_for_an_interval_with_a_point(bands):
 def test_band_on_strings_with_equal_codes_equals_reference(bands, text):
     x, low, high = map(text.format, ["p.x", "v.low", "v.high"])
     for condition in [f"{x} BETWEEN {low} AND {high}", f"{x} > {low} AND {x} < {high}"]:
-        for join in ["FULL", "SEMI", "ANTI"]:
-            sql = f"SELECT count(*) AS n, sum(p.id)::BIGINT AS total FROM points p {join} JOIN intervals v ON p.k = v.k"
-            check_operator(bands, f"{sql} AND {condition}", "BandJoinExec")
+        for join, key in [("FULL", "p.k = v.k AND"), ("SEMI", ""), ("ANTI", "")]:
+            sql = f"SELECT count(*) AS n, sum(p.id)::BIGINT AS total FROM points p {join} JOIN intervals v ON {key}"
+            check_operator(bands, f"{sql} {condition}", "BandJoinExec")
+
+
+@pytest.mark.parametrize("operator", ["EXISTS", "NOT EXISTS"])
+def test_exists_with_a_key_and_a_band_of_strings_stops_at_the_first_match(bands, operator):
+    sql = f"""SELECT p.id FROM points p WHERE {operator} (
+        FROM intervals v WHERE p.k = v.k AND p.x::VARCHAR BETWEEN v.low::VARCHAR AND v.high::VARCHAR)"""
+    assert "BandJoinExec" not in bands.cloud.run_command("query", f"EXPLAIN {sql}").stdout
+    bands.check_query(sql)
+
+
+def test_string_bound_is_not_computed_in_a_row_that_an_earlier_condition_rejects(cloud, tmp_path):
+    contracts = {"k": range(100), "is_valid": [True, False] * 50, "start": ["20240101", "n/a"] * 50}
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": contracts})
+    sql = """SELECT count(trades.k) FROM t
+        LEFT JOIN (SELECT i AS k, '2024-01-1' || i % 9 AS day FROM range(100) r(i)) trades
+        ON trades.k = t.k AND is_valid
+        AND day BETWEEN strftime(strptime(start, '%Y%m%d'), '%Y-%m-%d') AND left(start, 4) || '-12-31'"""
+    assert read_values(cloud, sql) == [50]
 
 
 @pytest.mark.parametrize("trade_count", [20, 300_000], ids=["limits_probe", "limits_are_indexed"])
@@ -134,18 +152,17 @@ def test_rows_without_a_match_do_not_pay_for_each_horizon(cloud):
     assert band.statistics["usage"]["cpu_seconds"] < 4 * pairs.statistics["usage"]["cpu_seconds"] + 0.5
 
 
-def test_intervals_between_neighboring_rows_list_their_pairs(bands):
-    sql = """SELECT p.price, count(*) AS n, max(v.id) AS id FROM points p
-        JOIN (SELECT *, lead(low) OVER (PARTITION BY {} ORDER BY low, id) AS next_low FROM intervals) v
-        ON p.k = v.k AND p.x >= v.low AND p.x < v.next_low GROUP BY 1"""
-    check_operator(bands, sql.format("k"), "BandJoinExec")
-    check_operator(bands, sql.format("k, id % 500"), "BandAggregateExec")
+@pytest.mark.parametrize("order", ["low, id", "id"])
+def test_aggregate_of_overlapping_intervals_from_lead_lists_no_pairs(bands, order):
+    sql = f"""SELECT p.price, count(*) AS n, max(v.id) AS id FROM points p
+        JOIN (SELECT *, lead(low) OVER (PARTITION BY k ORDER BY {order}) AS next_low FROM intervals) v
+        ON p.k = v.k AND p.x BETWEEN v.low AND v.next_low + 300 GROUP BY 1"""
+    check_operator(bands, sql, "BandAggregateExec")
 
 
-@pytest.mark.parametrize(("width", "operator_name"), [(200, "BandJoinExec"), (200_000, "BandAggregateExec")])
-def test_band_with_fewer_matches_than_horizons_lists_its_pairs(cloud, tmp_path, width, operator_name):
-    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"k": [0, 1] * 150_000, "ts": range(0, 30_000_000, 100)}})
-    calls = ", ".join(f"count(*) FILTER (b.ts <= a.ts + {horizon})" for horizon in range(10, 110, 10))
-    sql = f"""EXPLAIN SELECT a.ts % 3, {calls} FROM t a
-        JOIN t b ON a.k = b.k AND b.ts BETWEEN a.ts AND a.ts + {width} GROUP BY 1"""
-    assert operator_name in cloud.run_command("query", sql).stdout
+def test_band_with_a_horizon_lists_no_pairs_if_an_outlier_widens_the_range_of_times(cloud, tmp_path):
+    times = [0, *range(10**15, 10**15 + 299_999)]
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"k": [0, 1] * 150_000, "ts": times}})
+    sql = """EXPLAIN SELECT a.k, count(*) FILTER (b.ts <= a.ts + 6000), count(*) FROM t a
+        JOIN t b ON a.k = b.k AND b.ts BETWEEN a.ts AND a.ts + 18000 GROUP BY 1"""
+    assert "BandAggregateExec" in cloud.run_command("query", sql).stdout

@@ -77,11 +77,29 @@ def test_time_bucket_join_lists_no_pairs_if_statistics_hide_a_frequent_symbol(lo
     dataset.check_query(sql, worker_count=4)
 
 
-def test_self_join_with_few_rows_in_each_time_bucket_stays_a_hash_join(load_tables):
+def test_self_join_on_a_time_bucket_lists_no_pairs_if_statistics_hide_a_frequent_symbol(load_tables):
+    symbols = ["TOP" if index % 5 < 2 else f"S{index % 500}" for index in range(100_000)]
     times = pa.array([index * 2000 for index in range(100_000)], pa.timestamp("us"))
-    dataset = load_tables(quotes=pa.table({"symbol": [f"S{index % 500}" for index in range(100_000)], "ts": times}))
+    dataset = load_tables(quotes=pa.table({"symbol": symbols, "ts": times}))
     condition = "a.symbol = b.symbol AND date_trunc('second', a.ts) = date_trunc('second', b.ts)"
-    assert not has_band_aggregate(dataset, f"SELECT count(*) FROM quotes a JOIN quotes b ON {condition}")
+    sql = f"SELECT count(*) AS n FROM quotes a JOIN quotes b ON {condition}"
+    assert has_band_aggregate(dataset, sql)
+    dataset.check_query(sql, worker_count=4)
+
+
+def test_string_aggregate_of_the_smaller_input_lists_no_pairs(dataset):
+    sql = """SELECT a.id, count(*) AS n, max(b.symbol) AS symbol FROM a JOIN (FROM b WHERE id < 4000) b
+        ON date_trunc('hour', a.ts) = date_trunc('hour', b.ts) GROUP BY 1"""
+    assert has_band_aggregate(dataset, sql)
+    dataset.check_query(sql, worker_count=3)
+
+
+def test_join_on_a_bucket_of_times_without_statistics_lists_no_pairs(cloud):
+    rows = """(SELECT strptime('2024-01-02 0' || i % 2, '%Y-%m-%d %H') AS ts FROM range(300000) r(i)
+        UNION ALL SELECT NULL FROM range(3))"""
+    sql = f"SELECT count(*) FROM {rows} a JOIN {rows} b ON date_trunc('hour', a.ts) = date_trunc('hour', b.ts)"
+    assert "BandAggregateExec" in cloud.run_command("query", f"EXPLAIN {sql}").stdout
+    assert cloud.run_query(sql).table[0][0].as_py() == 2 * 150_000**2
 
 
 def test_aggregate_of_a_join_on_a_time_bucket_finishes(cloud):

@@ -1,5 +1,6 @@
-"""Known issues: band aggregates that list their pairs, and tied rows that stay in one task."""
+"""Known issues: bands whose plan is not the cheapest, and tied rows that stay in one task."""
 
+import pyarrow as pa
 import pytest
 
 from tests.support.parquet_files import add_files
@@ -45,3 +46,46 @@ def test_aggregate_of_millions_of_disjoint_intervals_lists_its_pairs(cloud):
         JOIN (SELECT i * i AS low, (i + 1) * (i + 1) AS high FROM range(4000000) r(i)) v
         ON p.x >= v.low AND p.x < v.high GROUP BY 1"""
     assert "BandAggregateExec" not in cloud.run_command("query", sql).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner cannot prove that intervals are disjoint")
+def test_aggregate_of_intervals_between_neighboring_rows_lists_its_pairs(cloud):
+    sql = """EXPLAIN SELECT p.x % 3, max(v.high) FROM range(4000000) p(x)
+        JOIN (SELECT i AS low, lead(i) OVER (ORDER BY i) AS high FROM range(4000000) r(i)) v
+        ON p.x >= v.low AND p.x < v.high GROUP BY 1"""
+    assert "BandAggregateExec" not in cloud.run_command("query", sql).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="statistics do not show that times are uniform")
+def test_band_with_fewer_matches_than_horizons_lists_its_pairs(cloud, tmp_path):
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"k": [0, 1] * 150_000, "ts": range(0, 30_000_000, 100)}})
+    calls = ", ".join(f"count(*) FILTER (b.ts <= a.ts + {horizon})" for horizon in range(10, 110, 10))
+    sql = f"""EXPLAIN SELECT a.ts % 3, {calls} FROM t a
+        JOIN t b ON a.k = b.k AND b.ts BETWEEN a.ts AND a.ts + 200 GROUP BY 1"""
+    assert "BandAggregateExec" not in cloud.run_command("query", sql).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="statistics do not show that no symbol is frequent")
+def test_self_join_with_few_rows_in_each_time_bucket_stays_a_hash_join(cloud, tmp_path):
+    times = pa.array([index * 2000 for index in range(100_000)], pa.timestamp("us"))
+    quotes = {"symbol": [f"S{index % 500}" for index in range(100_000)], "ts": times}
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": quotes})
+    sql = """EXPLAIN SELECT count(*) FROM t a
+        JOIN t b ON a.symbol = b.symbol AND date_trunc('second', a.ts) = date_trunc('second', b.ts)"""
+    assert "BandAggregateExec" not in cloud.run_command("query", sql).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="statistics do not prove that a key is unique")
+def test_join_on_a_unique_key_builds_no_index_of_its_string_band(cloud, tmp_path):
+    codes = [f"C{index}" for index in range(10_000)]
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {"k": range(10_000), "low": codes, "high": codes}})
+    sql = "EXPLAIN SELECT count(*) FROM t a JOIN t b ON a.k = b.k + 1 AND a.low BETWEEN b.low AND b.high"
+    assert "BandJoinExec" not in cloud.run_command("query", sql).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hash join tests a key's rows up to the first match")
+def test_exists_with_a_key_and_a_narrow_band_of_strings_uses_an_index(cloud):
+    rows = "(SELECT i % 2 AS k, 'C' || i AS code FROM range(200000) r(i))"
+    sql = f"""EXPLAIN SELECT count(*) FROM {rows} a
+        WHERE EXISTS (FROM {rows} b WHERE a.k = b.k AND a.code BETWEEN b.code AND b.code || '0')"""
+    assert "BandJoinExec" in cloud.run_command("query", sql).stdout

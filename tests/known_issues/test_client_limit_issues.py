@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.support.limited_clients import run_limited_query
 from tests.support.parquet_files import add_files
 
 
@@ -10,9 +9,13 @@ def mark_issue(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@mark_issue("each subquery adds a join of all earlier columns, so planning takes 2 to 3 CPU seconds")
-def test_statement_with_hundreds_of_subqueries_is_planned_in_a_second(cloud, tmp_path):
+@mark_issue("each subquery adds a join of all earlier columns, so twice the subqueries give 3.2 times the plan")
+def test_plan_size_is_linear_in_the_subquery_count(cloud, tmp_path):
+    """The planning time follows the size of the plan, which does not depend on the machine."""
     cloud, _ = add_files(cloud, tmp_path, {"0.parquet": {f"c{index}": [1, 2, 3] for index in range(300)}})
-    subqueries = ", ".join(f"(SELECT min(u.c1) FROM t u WHERE u.c0 = t.c0 - {offset})" for offset in range(200))
-    process = run_limited_query(cloud, f"SELECT {subqueries} FROM t", "--dry-run", cpu_seconds=1)
-    assert process.returncode == 0, process.stderr
+    subqueries = [f"(SELECT min(u.c1) FROM t u WHERE u.c0 = t.c0 - {offset})" for offset in range(200)]
+    half_size, full_size = (
+        len(cloud.run_command("query", f"EXPLAIN SELECT {', '.join(subqueries[:count])} FROM t").stdout)
+        for count in (100, 200)
+    )
+    assert full_size < 2.2 * half_size

@@ -1,4 +1,4 @@
-"""Known issues: a band aggregate's bounds in rows without a match, and an ASOF join's `<>` on few computed values."""
+"""Known issues: a band aggregate's bounds in rows without a match, and an ASOF join's `<>` on few values."""
 
 import pytest
 
@@ -19,9 +19,10 @@ def test_bound_of_a_band_aggregate_is_not_cast_in_a_row_whose_key_has_no_match(c
         raise
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a computed float has no distinct count")
-def test_other_computed_float_of_two_values_is_found_without_a_search_of_its_changes(cloud):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="statistics give no upper bound of the distinct count")
+def test_other_float_of_two_values_is_found_without_a_search_of_its_changes(cloud, tmp_path):
     """The search sorts the right input for `lag`, whose column is `previous`. Trying both values is cheaper."""
-    rows = "(SELECT i AS ts, (i % 2)::DOUBLE AS side FROM range(10000) r(i))"
-    sql = f"EXPLAIN SELECT b.ts FROM {rows} a ASOF JOIN {rows} b ON a.ts >= b.ts AND a.side <> b.side"
+    columns = {"ts": list(range(10_000)), "side": [float(index % 2) for index in range(10_000)]}
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": columns})
+    sql = "EXPLAIN SELECT b.ts FROM t a ASOF JOIN t b ON a.ts >= b.ts AND a.side <> b.side"
     assert "previous" not in cloud.run_command("query", sql).stdout

@@ -46,7 +46,8 @@ pub struct QueryEstimate {
     pub exchange_level_count: u32,
     pub seconds: f64,
     pub usage: Usage,
-    /// The cost of the stages that scan, unless a small limit may end them. All other stages get their widths from measured sizes, and may cost nothing.
+    /// All retrieval fees, which accrue faster than the cost limit can stop them, and the cost of the stages that scan, unless a
+    /// small limit may end them. All other stages get their widths from measured sizes, and may cost nothing.
     pub min_cost_dollars: f64,
     /// Set if a join prunes a scan. The other fields assume that it prunes nothing.
     pub low_estimate: Option<LowEstimate>,
@@ -133,8 +134,7 @@ fn estimate_graph(graph: &StageGraph, scans: &ScanSummary) -> QueryEstimate {
         exchange_level_count: count_exchange_levels(graph, stages),
         seconds: QUERY_SECONDS + straggler_seconds + work_seconds,
         usage,
-        min_cost_dollars: (unlimited_fraction
-            * (estimate_scan_dollars(graph, bytes_scanned) + usage.retrieval_dollars))
+        min_cost_dollars: (unlimited_fraction * estimate_scan_dollars(graph, bytes_scanned) + usage.retrieval_dollars)
             .min(usage.compute_cost_dollars()),
         low_estimate: None,
     }

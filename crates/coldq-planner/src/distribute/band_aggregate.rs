@@ -37,7 +37,6 @@ use crate::distribute::union::relabel_fragment;
 use crate::distribute::{Distributor, RequiredProperties};
 use crate::physical::band::BandAggregation;
 use crate::row_pipeline::{RowPipeline, list_columns, project_columns, substitute_all};
-use crate::statistics::has_disjoint_intervals;
 use crate::time_bounds::split_shift;
 
 /// For finding the slots, and again for each call.
@@ -45,8 +44,6 @@ const SECONDS_PER_LEFT_ROW: f64 = 120e-9;
 const SECONDS_PER_RIGHT_ROW: f64 = 8e-9;
 /// Cells overlap if a band has at most this fraction of the mean duration of the most frequent key's cells.
 const MAX_OVERLAP_FRACTION: f64 = 0.2;
-/// The segments of fewer left rows take too little time to risk an underestimate of their pairs.
-const MIN_COSTLY_ROW_COUNT: f64 = 200_000.0;
 /// States are merged before their exchange if a task has this many for each group.
 const MIN_STATES_PER_GROUP: f64 = 2.0;
 
@@ -137,21 +134,15 @@ impl Distributor {
             let [left, right] = band.get_inputs(&band.join).map(|input| self.estimator.estimate_row_count(&input));
             let row_counts = [left?, right?];
             if let Some(max_seconds) = max_seconds {
-                let build_side = usize::from(row_counts[1] < row_counts[0]);
                 // `pair_count` is a high estimate, so it is compared with the higher cost of a general band.
-                // States with strings need the left input in memory. A hash join holds only the smaller one.
-                if estimate_band_seconds(&band, row_counts) > max_seconds
-                    || !band.specification.thresholds.is_empty()
-                    || (build_side == 1 && band.specification.has_variable_states()?)
-                {
+                if estimate_band_seconds(&band, row_counts) > max_seconds {
                     continue;
                 }
-                Arc::make_mut(&mut band.specification).equi_join_build_side = Some(build_side);
+                let specification = Arc::make_mut(&mut band.specification);
+                specification.equi_join_build_side =
+                    specification.thresholds.is_empty().then_some(usize::from(row_counts[1] < row_counts[0]));
             }
-            let aggregation = Aggregation { node, inputs: band.get_inputs(&band.join), band, row_counts };
-            if !self.has_few_pairs(&aggregation)? {
-                choices.push((row_counts, aggregation.band));
-            }
+            choices.push((row_counts, band));
         }
         // Cells need a right time.
         if choices.iter().any(|(_, band)| band.specification.right_bounds.is_none()) {
@@ -190,18 +181,6 @@ impl Distributor {
             fragments.push(self.merge_partial_states(node, states, &size, required)?);
         }
         Ok(Some(Relation { fragments }))
-    }
-
-    /// True if a left row has at most one interval, or fewer matches than segments. Each of those costs more than a pair.
-    fn has_few_pairs(&mut self, aggregation: &Aggregation<'_>) -> Result<bool> {
-        let (specification, right) = (&aggregation.band.specification, &aggregation.inputs[1]);
-        if specification.thresholds.is_empty() || aggregation.row_counts[0] < MIN_COSTLY_ROW_COUNT {
-            return has_disjoint_intervals(specification, right);
-        }
-        let Some((_, shifts)) = aggregation.find_fixed_shifts() else { return Ok(false) };
-        let match_count =
-            self.estimator.estimate_rows_per_band(specification, right, shifts.last.abs_diff(shifts.first))?;
-        Ok(match_count < aggregation.count_segments())
     }
 
     /// Distributes `join`, and replaces its operator. Any division of the pairs is right for their partial states.

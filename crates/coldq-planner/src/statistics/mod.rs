@@ -1,12 +1,10 @@
 //! Estimates of row counts.
 
-mod band_pairs;
 mod cardinality;
 mod key_origins;
 mod key_skew;
 mod list_lengths;
 mod repeated_keys;
 
-pub(crate) use band_pairs::has_disjoint_intervals;
 pub(crate) use cardinality::CardinalityEstimator;
 pub(crate) use list_lengths::estimate_unnest_factor;

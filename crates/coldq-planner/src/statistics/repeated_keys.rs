@@ -12,7 +12,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use super::CardinalityEstimator;
 use super::cardinality::count_distinct_values;
 use crate::distribute::join::MIN_ROWS_PER_SKEWED_KEY;
-use crate::row_pipeline::{RowPipeline, ScanSource};
+use crate::row_pipeline::RowPipeline;
 
 /// Keys count as repeated if the join has this many pairs for each row of its larger input.
 const MIN_PAIRS_PER_ROW: f64 = 4.0;
@@ -20,13 +20,6 @@ const MIN_PAIRS_PER_ROW: f64 = 4.0;
 const MIN_PAIR_COUNT: f64 = 1e6;
 /// The kernels that map a range of values to one bucket.
 const BUCKET_KERNELS: &[&str] = &["date_trunc", "floor_divide", "monotonic_divide", "time_bucket"];
-
-fn has_equal_scans(join: &HashJoinExec) -> Result<bool> {
-    match (ScanSource::detect(join.left())?, ScanSource::detect(join.right())?) {
-        (Some(left), Some(right)) => Ok(left.scan.merge_columns(&right.scan)?.is_some()),
-        _ => Ok(false),
-    }
-}
 
 impl CardinalityEstimator {
     /// Returns a high estimate of the pairs of `node`, or `None` unless it is a hash join with repeated keys in both inputs.
@@ -49,9 +42,7 @@ impl CardinalityEstimator {
         // Statistics do not show skew. In a join on a symbol and a time bucket, the most frequent symbol has most pairs.
         if is_skewed && !bucket_counts.is_empty() {
             let bucket_pair_count = row_counts[0] * row_counts[1] / bucket_counts.iter().product::<f64>();
-            // A hash join scans and hashes the input of a self-join once, so it needs a lower estimate to lose.
-            let pair_fraction = FREQUENT_VALUE_FRACTION.powi(if has_equal_scans(join)? { 2 } else { 1 });
-            pair_count = pair_count.max(pair_fraction * bucket_pair_count);
+            pair_count = pair_count.max(FREQUENT_VALUE_FRACTION * bucket_pair_count);
         }
         let min_pair_count = MIN_PAIR_COUNT.max(MIN_PAIRS_PER_ROW * row_counts[0].max(row_counts[1]));
         Ok((pair_count >= min_pair_count).then_some(pair_count))
@@ -59,7 +50,7 @@ impl CardinalityEstimator {
 
     /// Returns the distinct values of `key`, or `None` unless it calls one of [`BUCKET_KERNELS`] on the rows of `input`. A stored
     /// bucket or a group key may be unique. Without statistics, an integer is assumed to number the rows, as in a generated
-    /// series, and any other column to give each row its own bucket.
+    /// series, and any other column to put all rows in one bucket.
     fn estimate_bucket_count(&mut self, key: &Expression, input: &Plan) -> Result<Option<f64>> {
         let pipeline = RowPipeline::decompose(input)?;
         let key = pipeline.lower_expression(key)?;
@@ -77,6 +68,6 @@ impl CardinalityEstimator {
                     [0, row_count as i64].map(|bound| Precision::Inexact(bound.into()));
             }
         }
-        Ok(Some(count_distinct_values(&key, &schema, &statistics).unwrap_or(row_count)))
+        Ok(Some(count_distinct_values(&key, &schema, &statistics).unwrap_or(1.0)))
     }
 }

@@ -19,8 +19,6 @@ use super::window::{create_lag, create_ranking};
 use super::{Binder, plan};
 use crate::overloads::Typed;
 
-/// Trying this many values for each left row is about as fast as finding the changes of the right value.
-const MAX_TRIED_VALUE_COUNT: usize = 32;
 /// Few of the codes in a column usually occur with one key.
 const MAX_CODE_COUNT: usize = 256;
 
@@ -226,20 +224,16 @@ impl Binder<'_> {
     }
 }
 
-/// True if `value` is a number with too many distinct values in `rows` to try each. Without statistics, a float or a decimal
-/// is taken for a price, and an integer for a code.
+/// True if `value` may have too many distinct values in `rows` to try each, which takes quadratic time. A float or a decimal
+/// always may, because statistics can underestimate the count by any factor. An integer is taken for a code without them.
 fn has_many_values(value: &Expr, rows: &LogicalPlan) -> bool {
-    let data_type = value.get_type(rows.schema()).ok().filter(DataType::is_numeric);
-    data_type.is_some_and(|data_type| {
-        let count = estimate_stored_values(value, rows);
-        match data_type.is_integer() {
-            true => count.is_some_and(|count| count > MAX_CODE_COUNT),
-            false => count.is_none_or(|count| count > MAX_TRIED_VALUE_COUNT),
-        }
+    value.get_type(rows.schema()).is_ok_and(|data_type| match data_type.is_integer() {
+        true => estimate_stored_values(value, rows).is_some_and(|count| count > MAX_CODE_COUNT),
+        false => data_type.is_numeric(),
     })
 }
 
-/// Returns the distinct values of the table's column that `value` copies, if the table has statistics.
+/// Returns a low estimate of the distinct values of a table's column that `value` copies, if the table has statistics.
 #[recursive::recursive]
 fn estimate_stored_values(value: &Expr, rows: &LogicalPlan) -> Option<usize> {
     let column = match value {

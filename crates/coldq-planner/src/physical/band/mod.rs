@@ -28,6 +28,7 @@ use itertools::Itertools;
 pub(crate) use self::aggregation::BandAggregation;
 use self::difference::find_difference_bounds;
 use self::open_bounds::close_open_bound;
+use crate::columns::get_column_index;
 
 /// `lower <= upper + upper_offset`, where `upper` reads side `upper_side` and `lower` reads the other.
 struct Inequality {
@@ -140,6 +141,14 @@ pub(crate) fn detect_band_join(join: &Plan) -> Result<Option<BandJoin>> {
         JoinType::LeftMark => (false, Marked, RowOutput::None),
         JoinType::RightMark => (false, RowOutput::None, Marked),
     };
+    // The filter tests every candidate of a band of strings, whereas a hash join without pairs stops at a row's first match.
+    // A further conjunct may guard a computed bound, which the index evaluates first.
+    let has_computed_bound =
+        [&left.lower, &left.upper, &right.lower, &right.upper].iter().any(|bound| get_column_index(bound).is_none());
+    let may_have_guard = has_computed_bound && conjuncts.len() > 2;
+    if left.data_type.is_string() && (may_have_guard || (!has_pair_output && !keys.is_empty())) {
+        return Ok(None);
+    }
     let create_side = |keys, own: &Inequality, other: &Inequality, row_output| BandSide {
         keys,
         lower_bound: Arc::clone(&other.lower),
