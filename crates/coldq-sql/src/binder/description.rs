@@ -13,21 +13,29 @@ use crate::overloads::{Arithmetic, Typed};
 
 type TypeTest = fn(&DataType) -> bool;
 
-/// The name of each column of a summary, the types that it applies to, and its value for the column `x`.
+/// The name of each statistic, the types that it applies to, and its value for the column `x`.
 const STATISTICS: &[(&str, TypeTest, &str)] = &[
     ("min", |_| true, "min(x)::VARCHAR"),
     ("max", |_| true, "max(x)::VARCHAR"),
     ("approx_unique", |_| true, "approx_count_distinct(x)"),
     ("avg", has_center, "avg(x)::VARCHAR"),
-    ("std", DataType::is_numeric, "stddev(x)::VARCHAR"),
-    ("q25", has_center, "approx_quantile(x, 0.25)::VARCHAR"),
-    ("q50", has_center, "approx_quantile(x, 0.5)::VARCHAR"),
-    ("q75", has_center, "approx_quantile(x, 0.75)::VARCHAR"),
-    ("count", |_| true, "count(*)"),
-    ("null_percentage", |_| true, "count(x)"),
+    ("std", DataType::is_numeric, "stddev(x)"),
+    ("quartiles", has_center, "approx_quantile(x, [0.25, 0.5, 0.75])::VARCHAR[]"),
+    ("value_count", |_| true, "count(x)"),
 ];
-/// Turns the last statistic, `x`, into its value. One copy for each column would double the time of planning.
-const NULL_PERCENTAGE: &str = "((1 - x / nullif(count(*), 0)) * 100)::DECIMAL(9, 2)";
+/// The columns of a summary, from one column's statistics and `row_count`. They are planned once, not for each column.
+const SUMMARY_COLUMNS: &[(&str, &str)] = &[
+    ("min", "min"),
+    ("max", "max"),
+    ("approx_unique", "approx_unique"),
+    ("avg", "avg::VARCHAR"),
+    ("std", "std::VARCHAR"),
+    ("q25", "(quartiles::VARCHAR[])[1]"),
+    ("q50", "(quartiles::VARCHAR[])[2]"),
+    ("q75", "(quartiles::VARCHAR[])[3]"),
+    ("count", "row_count"),
+    ("null_percentage", "((1 - value_count / nullif(row_count, 0)) * 100)::DECIMAL(9, 2)"),
+];
 
 fn has_center(data_type: &DataType) -> bool {
     data_type.is_numeric() || (data_type.is_temporal() && *data_type != INTERVAL)
@@ -56,26 +64,30 @@ impl Binder<'_> {
         for (_, applies_to, sql) in STATISTICS {
             let bind_statistic = |column: &ScopeColumn| match applies_to(&column.value.data_type) {
                 true => scope.bind_built_in(sql, &["x"], std::slice::from_ref(&column.value)),
-                false => Typed::create_null(&VARCHAR),
+                false => Typed::create_null(&DataType::Null),
             };
             let elements: Vec<_> = input.columns.iter().map(bind_statistic).collect::<Result<_>>()?;
             values.push(scope.resolver.extract_element(&scope.resolver.create_list(&elements)?, &index)?);
         }
-        let value_count = values.split_off(STATISTICS.len() - 1);
-        values.push(scope.bind_built_in(NULL_PERCENTAGE, &["x"], &value_count)?);
+        values.push(scope.bind_built_in("count(*)", &[], &[])?);
         let (summary, _) = scope.plan_aggregation(input.plan, &Grouping::from_keys(Vec::new()))?;
         // DataFusion tracks each column of `summary`, which always has one row, as a constant, and hashes a whole projection
         // for each constant that it drops. Above a left join they are no constants, so all projections go there.
         let mut exprs = Vec::from_iter(values.iter().map(|value| value.expr.clone()));
         let summary = inline_projections(summary, &mut exprs)?;
         let mut outputs = plan::list_columns(&rows);
-        for ((name, ..), value, expr) in itertools::izip!(STATISTICS, values, exprs) {
+        let names = Vec::from_iter(STATISTICS.iter().map(|&(name, ..)| name).chain(["row_count"]));
+        for (name, value, expr) in itertools::izip!(&names, &mut values, exprs) {
             let column = self.create_column(name);
             outputs.push(expr.alias(&column.name));
-            relation.columns.push(ScopeColumn::new(*name, Typed::from_column(column, value.data_type)));
+            *value = Typed::from_column(column, value.data_type.clone());
         }
         relation.plan = plan::project(plan::join(rows, summary, JoinType::Left, [])?, outputs)?;
-        Ok(relation)
+        let mut scope = Scope::new(self, Vec::new());
+        for (name, sql) in SUMMARY_COLUMNS {
+            relation.columns.push(ScopeColumn::new(*name, scope.bind_built_in(sql, &names, &values)?));
+        }
+        self.project_columns(relation)
     }
 
     /// Returns the name and the type of each column. The one key of the order is its index.
