@@ -23,16 +23,18 @@ Two choices of that kind were undone without a find. A bucket of times without s
 
 - FXP8: `EXISTS` with a key took 6.5 s instead of 0.2 s, because the filter tests all candidates of a matched row. Joins with a key and without pairs are hash joins again.
 - FXP7: a computed bound failed in a row that an earlier condition rejects. With a computed bound and a further conjunct, the join has no index again.
+- FXP5: beside a unique key, the band took 4.4 to 4.8 s and a hash join 0.8 s. The index seemed the cause, but a profile showed `memcmp`, which compared 0 bytes
+  at the dangling pointer of an empty prefix. Without that call, the band takes 1.6 to 1.7 s. Only the finder's reproduction shows this, since the answer and the plan are the same.
 
 **Tests.** `tests/joins/test_band_forms.py`, `test_many_to_many_aggregates.py` and `test_asof_conditions.py`.
 
 **Open or reopened.** Each has an expected failure that checks the plan, in `tests/known_issues/test_band_and_rank_issues.py` or `test_join_condition_issues.py`.
 
-| ID | Case | Cost, as first measured |
+| ID | Case | Cost |
 |---|---|---|
 | FXJ2 | ASOF with `<>` on floats or decimals of few values | 5 to 10 times the CPU time |
 | USR2 | An aggregate of disjoint intervals from `lead` | 2 to 4 times |
 | USR1 | A band with fewer matches than horizons, if most rows have one. The operator still skips the horizons of the others, so the finder's case takes 1.2 s against 0.9 s | Not measured |
 | FXM1 | A self-join with few rows in each bucket | 1.5 times |
-| FXP5 | A band of strings beside a unique key. Statistics cannot prove uniqueness, and the hash join is quadratic without it | 4.4 s against 0.7 s |
+| FXP5 | A band of strings beside a unique key. Statistics cannot prove uniqueness, and the hash join is quadratic without it | Twice the CPU time |
 | FXP7, FXP8 | A narrow band of strings in the two forms above | Quadratic in a key's rows, as in 75d8752 |

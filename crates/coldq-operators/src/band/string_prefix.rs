@@ -34,7 +34,10 @@ impl StringPrefix {
 
     /// Returns the 16 bytes after the prefix, or an extreme value if `string` lacks the prefix.
     pub fn encode_string(&self, string: &str) -> i128 {
-        let Some(suffix) = string.as_bytes().strip_prefix(&self.0[..]) else {
+        // `memcmp` is slow on the dangling pointer of an empty vector, even for 0 bytes.
+        let suffix =
+            if self.0.is_empty() { Some(string.as_bytes()) } else { string.as_bytes().strip_prefix(&self.0[..]) };
+        let Some(suffix) = suffix else {
             return if string.as_bytes() < &self.0[..] { i128::MIN } else { i128::MAX };
         };
         let mut bytes = [0; size_of::<i128>()];
