@@ -8,7 +8,10 @@
 - Fix: `naive_timestamps.rs` binds the statement with microseconds first, and uses that plan if it is exact. Otherwise a second binding has the nanoseconds, and repeats the zone of each conversion of the first.
   If their conversions differ, the statement is refused. A result column keeps the unit's type, because a variable or a table would otherwise get its type from the digits.
 - The model that tested that fix found two regressions. FXN2: in UTC the result column's type did follow the digits, so later insertions lost nanoseconds; that shortcut is gone.
-  FXN3: an unrelated comparison with a date caused the refusal. It now applies only if the parameter's type changes the number of conversions that read UTC.
+  FXN3: an unrelated comparison with a date caused the refusal.
+- The repair compared the conversions by their index and their number, and a further tester broke both. FXS1: in `loaded_at BETWEEN DATE '2026-01-05' AND $1`, the parameter's nanoseconds made the *date* UTC, so a `DELETE` removed other rows.
+  FXS2: two such changes cancelled in the count. Conversions are now matched by their source expression, and forced in both directions. Those that only one binding has depend on a parameter.
+  If those read both UTC and local time, the statement is refused (FXS3, as in `ts < $1 AND loaded_at < $1`): DuckDB takes one value for two instants there.
 - Open (FXN4): a stored value's later zone depends on its unit, and a selected `coalesce` with the year 9999 fails. A stored `TIMESTAMP` would lose nanoseconds, and a `TIMESTAMP_NS` is local time in DuckDB.
   The expected failures are in `tests/known_issues/test_parameter_issues.py`.
 - Rejected without a trial: a mark on the literal, which constant folding, subqueries and lists lose. Local time for all units, which contradicts DuckDB and 75d8752 for ordinary values.

@@ -64,6 +64,35 @@ def test_zone_of_a_naive_timestamp_depends_on_neither_its_unit_nor_its_last_digi
         assert connection.sql(sql, [time], time_zone="America/New_York").to_rows() == [(expected + nanoseconds,)]
 
 
+ZONED_ROWS_SQL = """SELECT TIMESTAMPTZ '2026-01-04 00:00:30+00' + to_minutes(range * 10) AS loaded_at,
+    loaded_at::TIMESTAMPTZ_NS AS ts FROM range(432)"""
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "loaded_at BETWEEN DATE '2026-01-05' AND $1",
+        "loaded_at BETWEEN TIMESTAMP '2026-01-05' AND $1 AND ts > DATE '2026-01-04'",
+        "ts BETWEEN DATE '2026-01-05' AND $1",
+        "ts BETWEEN TIMESTAMP '2026-01-05 10:00:00.123456' AND $1 + INTERVAL 1 HOUR",
+        "ts >= DATE '2026-01-05' AND loaded_at > $1",
+    ],
+)
+def test_nanoseconds_of_a_parameter_move_no_other_bound(connection, condition):
+    sql, reference = f"SELECT count(*) FROM ({ZONED_ROWS_SQL}) WHERE {condition}", duckdb.connect()
+    reference.execute("SET TimeZone = 'America/New_York'")
+    expected_rows = reference.execute(sql, [NAIVE_TIME]).fetchall()
+    time = NAIVE_TIME + pandas.Timedelta(1)
+    assert connection.sql(sql, [time], time_zone="America/New_York").to_rows() == expected_rows
+
+
+@pytest.mark.parametrize("condition", ["loaded_at < $1", "loaded_at BETWEEN DATE '2020-01-01' AND $1"])
+def test_parameter_with_nanoseconds_that_would_be_two_instants_is_refused(coldq, connection, condition):
+    sql = f"SELECT count(*) FROM ({ZONED_ROWS_SQL}) WHERE ts < $1 AND {condition}"
+    with pytest.raises(coldq.Error, match="give it a time zone"):
+        connection.sql(sql, [NAIVE_TIME + pandas.Timedelta(1)], time_zone="America/New_York")
+
+
 def test_naive_timestamps_in_a_series_have_the_zone_of_single_ones(connection):
     times = pandas.Series([NAIVE_TIME, NAIVE_TIME + pandas.Timedelta(1)])
     sql = "SELECT epoch_ns(unnest($times)::TIMESTAMPTZ_NS) ORDER BY 1"

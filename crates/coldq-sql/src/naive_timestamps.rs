@@ -15,33 +15,67 @@ use itertools::Itertools;
 
 use crate::SqlOptions;
 use crate::binder::BoundQuery;
+use crate::overloads::Typed;
 
-/// For each conversion of a date or a naive timestamp to an instant, in binding order, whether it reads UTC.
+/// A conversion of a date or a naive timestamp to an instant.
+#[derive(Debug, Clone)]
+struct Conversion {
+    source: Typed,
+    is_utc: bool,
+}
+
+/// The conversions of one binding.
 #[derive(Debug, Default)]
 pub(crate) struct ZoneChoices {
-    expected_choices: Vec<bool>,
-    choices: RefCell<Vec<bool>>,
+    is_recorded: bool,
+    /// Replaces the choice for a source.
+    expected_conversions: Vec<Conversion>,
+    conversions: RefCell<Vec<Conversion>>,
 }
 
 impl ZoneChoices {
+    fn start_recording(expected_conversions: Vec<Conversion>) -> Rc<Self> {
+        Rc::new(Self { is_recorded: true, expected_conversions, conversions: RefCell::default() })
+    }
+
     /// Call it before each binding.
     pub fn clear_choices(&self) {
-        self.choices.borrow_mut().clear();
+        self.conversions.borrow_mut().clear();
     }
 
-    fn count_utc_choices(&self) -> usize {
-        self.choices.borrow().iter().filter(|&&is_utc| is_utc).count()
-    }
-
-    /// Returns true if the next conversion, to an instant in nanoseconds or not, reads its `source` as UTC.
-    pub fn choose_utc(&self, source: &DataType, has_nanosecond_target: bool) -> bool {
-        let mut choices = self.choices.borrow_mut();
-        let is_expected = self.expected_choices.get(choices.len()) == Some(&true);
+    /// Returns true if a conversion to an instant, in nanoseconds or not, reads `source` as UTC.
+    pub fn choose_utc(&self, source: &Typed, has_nanosecond_target: bool) -> bool {
         // DuckDB reads a DATE or TIMESTAMP as UTC when it widens it to nanoseconds, whatever the session's zone.
-        let is_utc = has_nanosecond_target && (matches!(source, &DataType::Date32 | &TIMESTAMP) || is_expected);
-        choices.push(is_utc);
+        let is_widened = has_nanosecond_target && matches!(&source.data_type, &DataType::Date32 | &TIMESTAMP);
+        let expected = self.expected_conversions.iter().find(|expected| expected.source == *source);
+        let is_utc = expected.map_or(is_widened, |expected| expected.is_utc);
+        if self.is_recorded {
+            self.conversions.borrow_mut().push(Conversion { source: source.clone(), is_utc });
+        }
         is_utc
     }
+}
+
+/// Returns the choice that each of the `wide` conversions needs to agree with the `narrow` ones, or `None` if that is
+/// not known. The sources that only one binding has depend on a parameter.
+fn match_conversions(narrow: &[Conversion], wide: &[Conversion]) -> Option<Vec<Conversion>> {
+    let list_choices = |conversions: &[Conversion], source: &Typed| {
+        conversions.iter().filter(|other| other.source == *source).map(|other| other.is_utc).collect_vec()
+    };
+    let has_parameter = |conversion: &&Conversion| {
+        list_choices(narrow, &conversion.source).len() > list_choices(wide, &conversion.source).len()
+    };
+    let parameter_choices = narrow.iter().filter(has_parameter).map(|conversion| conversion.is_utc).collect_vec();
+    let mut expected_conversions = Vec::new();
+    for Conversion { source, .. } in wide {
+        let own_choices = list_choices(narrow, source);
+        if own_choices != list_choices(wide, source) {
+            let choices = if own_choices.is_empty() { &parameter_choices } else { &own_choices };
+            let is_utc = *choices.iter().all_equal_value().ok()?;
+            expected_conversions.push(Conversion { source: source.clone(), is_utc });
+        }
+    }
+    Some(expected_conversions)
 }
 
 /// Returns `options` with microseconds in its naive timestamp parameters, and whether that keeps their values.
@@ -67,31 +101,29 @@ pub(crate) fn bind_naive_timestamps(
     time_zone: &str,
     bind: impl Fn(&SqlOptions, &Rc<ZoneChoices>) -> Result<BoundQuery>,
 ) -> Result<BoundQuery> {
-    let narrow_choices = Rc::<ZoneChoices>::default();
     if options.naive_timestamp_parameters.is_empty() {
-        return bind(options, &narrow_choices);
+        return bind(options, &Rc::default());
     }
     let (narrow_options, is_exact) = narrow_parameters(options)?;
     if time_zone == UTC && !is_exact {
-        return bind(options, &narrow_choices);
+        return bind(options, &Rc::default());
     }
-    let (narrow_query, plain_choices) = (bind(&narrow_options, &narrow_choices)?, Rc::<ZoneChoices>::default());
-    let query = bind(options, &plain_choices);
+    let [narrow_choices, wide_choices] = [Vec::new(), Vec::new()].map(ZoneChoices::start_recording);
+    let (narrow_query, query) = (bind(&narrow_options, &narrow_choices)?, bind(options, &wide_choices));
     // A stored value keeps its type, which must not depend on its digits.
     let list_types =
         |query: &BoundQuery| query.plan.schema().fields().iter().map(|field| field.data_type().clone()).collect_vec();
     if is_exact && !query.as_ref().is_ok_and(|query| list_types(query) != list_types(&narrow_query)) {
         return Ok(narrow_query);
     }
-    if time_zone == UTC || query.is_err() || plain_choices.count_utc_choices() == narrow_choices.count_utc_choices() {
+    let (narrow, wide) = (narrow_choices.conversions.take(), wide_choices.conversions.take());
+    if time_zone == UTC || query.is_err() || !narrow.iter().chain(&wide).any(|conversion| conversion.is_utc) {
         return query;
     }
-    let choices = Rc::new(ZoneChoices { expected_choices: narrow_choices.choices.take(), ..ZoneChoices::default() });
-    let query = bind(options, &choices)?;
-    if choices.expected_choices.contains(&true) && choices.expected_choices != choices.choices.take() {
-        return plan_err!(
+    match match_conversions(&narrow, &wide) {
+        Some(expected_conversions) => bind(options, &ZoneChoices::start_recording(expected_conversions)),
+        None => plan_err!(
             "a naive timestamp parameter with nanoseconds may be in UTC or in {time_zone} here; give it a time zone"
-        );
+        ),
     }
-    Ok(query)
 }

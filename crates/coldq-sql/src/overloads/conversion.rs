@@ -147,7 +147,7 @@ impl Resolver {
                 convert_plainly(&shift_to_local(value, &Typed::from_text(self.time_zone))?, target)
             }
             (Date32 | Timestamp(_, None), Timestamp(unit, Some(_))) => {
-                if self.zone_choices.choose_utc(source, *unit == TimeUnit::Nanosecond) {
+                if self.zone_choices.choose_utc(value, *unit == TimeUnit::Nanosecond) {
                     return convert_plainly(value, target);
                 }
                 shift_to_utc(&convert_plainly(value, &Timestamp(*unit, None))?, &Typed::from_text(self.time_zone))

@@ -1,4 +1,4 @@
-//! A store in memory whose requests take time on Tokio's paused clock.
+//! A store in memory whose requests take time on Tokio's paused clock. It lists written files as two days old.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,6 +8,8 @@ use bytes::Bytes;
 use coldq_aws::{CloudError, GetOptions, GetOutput, InMemoryStore, ListPage, ObjectLocation, ObjectStore, PutMode};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+
+use crate::versions::written_paths::is_written_file;
 
 #[derive(Debug)]
 pub struct DelayedStore {
@@ -52,7 +54,11 @@ impl ObjectStore for DelayedStore {
         start_after: Option<&str>,
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
-        self.delay_request(self.inner.list_page(prefix, start_after, max_key_count)).await
+        let mut page = self.delay_request(self.inner.list_page(prefix, start_after, max_key_count)).await?;
+        for file in page.objects.iter_mut().filter(|object| is_written_file(&object.key)) {
+            file.modified_unix_ms -= Duration::from_hours(48).as_millis() as u64;
+        }
+        Ok(page)
     }
 
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {

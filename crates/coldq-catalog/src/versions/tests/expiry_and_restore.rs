@@ -51,12 +51,10 @@ async fn read_files(catalog: &Catalog, table: &TableRecord) -> Result<Vec<DataFi
     Ok(table.manifests[0].read_contents(catalog.store.as_ref(), Granularity::File, &[]).await?.files)
 }
 
-/// Expires the versions before `number`, with a clock by which every uncommitted write is abandoned.
+/// Expires the versions before `number`. In a [`DelayedStore`], every uncommitted write is abandoned.
 async fn collect_garbage(catalog: &Catalog, number: u64) -> Result<()> {
     catalog.delete_expired_files(catalog.expire_versions_before(number).await?).await?;
-    let clock = StoreClock::default();
-    clock.record_date(Duration::from_hours(48).as_millis() as u64, 0..=0);
-    catalog.collect_garbage(&clock, async { Ok(None) }).await.map(drop)
+    catalog.collect_garbage(&StoreClock::default(), async { Ok(None) }).await.map(drop)
 }
 
 impl Simulation {
@@ -144,7 +142,7 @@ async fn run_simulation(seed: u64, table_template: TableRecord) -> Result<(usize
     let expired_count = clients.into_iter().sum::<Result<usize>>()?;
 
     let latest_number = simulation.observer.load_version(None).await?.number;
-    collect_garbage(&simulation.observer, latest_number).await?;
+    collect_garbage(&Catalog::new(DelayedStore::new(&store, seed, |_| 0), &root), latest_number).await?;
     let (files, effects) = (simulation.observed_files.take(), simulation.effects.take());
     let find_files = |number, name: &str| files.get(&(number, name.to_owned())).cloned();
     for (number, name, effect) in &effects {
