@@ -23,6 +23,13 @@ An excess in seconds is the cost above the limit, divided by the query's rate of
 
 **Tests.** `cost_limit_of_a_throttled_detached_query_counts_workers_without_a_heartbeat` and `cost_limit_of_a_throttled_query_without_a_client_bounds_workers_that_store_nothing`.
 
+### Workers exited far below the limit
+
+**Found by** the model that tested this fix, FXR3. With heartbeats of 7.5 s, nine of 16 workers exited at 0.3% of the limit. The query took 23 to 25 s instead of 16 to 17 s, and cost twice as much.
+The exit applied at any distance from the limit. It now applies only in waves, or if the planned workers would reach the limit by the deadline. The test is `throttled_query_that_cannot_reach_its_cost_limit_keeps_workers_without_a_heartbeat`.
+
+**Cost, by reading.** A query that reaches its limit only through helpers or fees again has unseen workers for up to 32 s. Comparing the limit with those 32 s alone was rejected: seen workers spend too, as in the test with $0.10.
+
 ## Pending helpers (K47)
 
 A caller charges the first 1.25 s of each helper, also if the launcher holds the call. Five of six seeds were stopped, at 92 to 96%.

@@ -29,5 +29,8 @@ The test of the second choice found that `accept-index-loss` let two replicas wi
 **Regression.** The model that tested this fix (FXO2) made three clouds with one history wait. A leader that committed only its blank entry no longer counts (`leader_of_one_replica_counts_only_if_it_has_written`),
 and a silent store node no longer blocks a group if the others have no records. A restore still waits if its store nodes were copied before a new leader wrote, and one index node after: those disks are a fork's.
 
+**Second regression.** The model that tested that change (FXR2) gave one of three store nodes a new disk, and started the other two 12 s later. Its reply decided for both, so the group followed a fork, and 12 of 12 confirmed objects had the fork's bytes.
+Now a majority of the recording nodes must say that they have no records (`unknown_leader_is_followed_only_if_a_majority_of_store_nodes_has_no_records`). Without such a majority, the group waits for the silent nodes.
+
 **Tests.** `fork_of_an_idle_stopped_cluster_is_not_followed`, which was an expected failure; `fork_of_an_idle_stopped_cluster_is_followed_at_the_operators_request`;
 `stopped_cluster_follows_its_own_leader_that_only_one_replica_knows`.

@@ -1,5 +1,6 @@
 """A write that keeps getting 507 fails with that error, and says whether it has changed anything."""
 
+import time
 import uuid
 from dataclasses import replace
 
@@ -65,3 +66,18 @@ def test_copy_to_a_full_store_names_the_disk(cloud, destination, refused_paramet
 
     assert process.returncode != 0 and "add disk space" in process.stderr and "unknown" not in process.stderr
     assert not list_paths(cloud, prefix)
+
+
+def test_delayed_commit_survives_a_single_507(view_cloud):
+    """The limit of 10 s starts with the first 507, and not with the first attempt."""
+    put_times, full_responses = [], [create_s3_error(507, "InsufficientStorage")]
+
+    def delay_commit(request):
+        if request.method != "PUT" or "/versions/" not in request.path or not full_responses:
+            return forward_request(request)
+        put_times.append(time.monotonic())
+        return create_s3_error(500, "InternalError") if put_times[-1] - put_times[0] < 11 else full_responses.pop()
+
+    process = run_with_handler(view_cloud, delay_commit, "CREATE VIEW second_view AS SELECT 1")
+
+    assert process.returncode == 0 and not full_responses, process.stderr

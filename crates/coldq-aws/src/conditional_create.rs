@@ -63,11 +63,14 @@ where
     Put: Future<Output = Result<String, CloudError>>,
     Get: Future<Output = Result<GetOutput, CloudError>>,
 {
-    let (mut may_be_stored, start_time) = (false, Instant::now());
+    let (mut may_be_stored, mut first_full_time) = (false, None);
     loop {
         let mut error = match send_put().await {
             Ok(etag) => return Ok(Creation::Confirmed { etag }),
-            Err(error) => error.reject_if_store_stays_full(start_time),
+            Err(error) if error.is_store_full() => {
+                error.reject_if_store_stays_full(*first_full_time.get_or_insert_with(Instant::now))
+            }
+            Err(error) => error,
         };
         let is_rejected = error.kind == CloudErrorKind::Rejected;
         may_be_stored |= !is_rejected && !error.is_without_effect() && !error.is_store_full();

@@ -64,7 +64,7 @@ impl CloudError {
         self.kind == CloudErrorKind::Transient && !self.is_store_full()
     }
 
-    /// Makes a 507 final if the request's first attempt started [`FULL_STORE_TIMEOUT`] or longer before.
+    /// Makes a 507 final if [`FULL_STORE_TIMEOUT`] has passed since `start_time`.
     pub fn reject_if_store_stays_full(self, start_time: Instant) -> Self {
         if start_time.elapsed() >= FULL_STORE_TIMEOUT { self.reject_if_store_full() } else { self }
     }

@@ -27,7 +27,7 @@ const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 /// A comparison with the store's `Date` headers does not show a smaller error of a clock.
 pub(crate) const MAX_UNNOTICED_SKEW_MS: u64 = 2000;
 /// A smaller offset of the launching client is taken for an error of its own clock, and not of a store node's.
-pub(crate) const MIN_DOUBTED_CLIENT_OFFSET_MS: u64 = 10_000;
+const MIN_DOUBTED_CLIENT_OFFSET_MS: u64 = 10_000;
 
 #[derive(Clone)]
 pub struct Platform {
@@ -129,8 +129,7 @@ impl Platform {
     }
 
     /// Returns a platform with the clock of a query that another process has launched. That clock has passed
-    /// `min_unix_ms`, and was `client_offset_ms` ahead of the launching client's machine, unless that machine is known
-    /// to be wrong.
+    /// `min_unix_ms`, and was `client_offset_ms` ahead of the launching client's machine.
     ///
     /// Any one of three clocks may be wrong: this machine's, that of the store node that answered last, or that of the node
     /// that answered the launching client. Each gives a time, and the earliest possible one is used, so that no single

@@ -1,6 +1,5 @@
 //! The client side: launches queries, and reads what they leave in the store.
 
-mod clock_check;
 mod handle;
 mod history;
 mod maintenance;
@@ -23,7 +22,6 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio_util::sync::CancellationToken;
 
-use self::clock_check::check_client_offset;
 use self::handle::HandleState;
 pub use self::handle::QueryHandle;
 pub(crate) use self::handle::create_cancellation;
@@ -157,13 +155,19 @@ impl QueryClient {
             is_write: request.is_write,
             context: request.context.clone(),
         };
-        let client_offset_ms = check_client_offset(&platform, &self.deployment, &record).await;
         let ticket_id =
             wait_for_admission(&platform, &self.deployment, &self.policy, &mut request, &record, graph).await?;
         // An ID holds the time of the launch.
         let record = QueryRecord { query_id: create_id(platform.get_unix_ms()), sql: request.sql.clone(), ..record };
-        let CompiledPlan { plan, payload, blob_parts } =
-            compile_plan(graph, &record, &request, &self.deployment, &self.policy, ticket_id, client_offset_ms)?;
+        let CompiledPlan { plan, payload, blob_parts } = compile_plan(
+            graph,
+            &record,
+            &request,
+            &self.deployment,
+            &self.policy,
+            ticket_id,
+            platform.get_clock_offset_ms(),
+        )?;
         let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
         // Once a worker is invoked, only a stored outcome can end the query.
         if query.is_timeout_due() {

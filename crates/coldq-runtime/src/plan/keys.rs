@@ -13,7 +13,6 @@
 //! | `heartbeat.secondary.ID.WORKER.GENERATION` | | The usage of a watchdog or a duplicate |
 //! | `heartbeat.task.CALL.WORKER.GENERATION` | | The state of a task call, until its parent has the response |
 //! | `client` | | The lease of the client that has launched the query |
-//! | `clock` | | Nothing. A client whose clock is ahead reads its timestamp, and deletes it before the launch |
 //! | `launch.WORKER` | `If-None-Match` | A launcher of a later phase is invoking its roots, from this one on |
 //! | `throttled.STAGE` | `If-None-Match` | The first refused worker of the phase that starts with this stage |
 //! | `queue.STAGE.WORKER.GENERATION[.LOST_RUN]` | `If-None-Match` | A parent is invoking its tasks of that phase |

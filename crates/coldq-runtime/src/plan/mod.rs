@@ -46,7 +46,7 @@ pub struct Plan {
     pub started_unix_ms: u64,
     pub launched_unix_ms: u64,
     pub deadline_unix_ms: u64,
-    /// The query's clock minus that of the launching client's machine, or 0 if the latter is wrong. See [`crate::Platform::align_clock`].
+    /// The query's clock minus that of the launching client's machine. See [`crate::Platform::align_clock`].
     pub client_clock_offset_ms: i64,
     pub cost_limit_dollars: Option<f64>,
     pub records_timeline: bool,

@@ -127,11 +127,17 @@ impl Worker {
         pending().await
     }
 
-    /// Returns if generation 0 of a worker has no heartbeat for too long in a throttled query with a cost limit. It must then
-    /// exit: a census takes it for a refused call, and its response is lost if the client has gone.
+    /// Returns if generation 0 of a worker has no heartbeat for too long in a throttled query that can reach its cost limit
+    /// by its deadline. It must then exit: a census takes it for a refused call, and its response is lost if the client
+    /// has gone.
     pub async fn wait_for_unobserved_cost(&self) -> CloudError {
         let query = &self.query;
-        if self.generation > 0 || query.plan.cost_limit_dollars.is_none() {
+        let (plan, limit_age) = (&query.plan, query.find_unrecorded_exit_age(self.index, 0));
+        let query_timeout = Duration::from_millis(plan.deadline_unix_ms.saturating_sub(plan.started_unix_ms));
+        // Waves spend more than their planned workers.
+        let can_reach_limit =
+            limit_age.is_some_and(|age| age < query_timeout || plan.get_width() > plan.count_workers());
+        if self.generation > 0 || !can_reach_limit {
             return pending().await;
         }
         sleep(MAX_UNOBSERVED_DURATION).await;

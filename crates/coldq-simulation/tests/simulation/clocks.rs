@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use coldq_aws::CloudErrorKind;
 use coldq_protocol::FailureKind;
 use coldq_runtime::QueryRequest;
 use coldq_simulation::Shape;
@@ -94,24 +93,6 @@ fn store_node_with_a_fast_clock_does_not_make_a_reader_end_a_running_query() {
         ensure!(reader.list_running_records().await?.len() == 1);
         let other_handle = reader.open_query(handle.get_record().query_id).await?;
         Ok(other_handle.wait_for_outcome().await?.result.map(drop)?)
-    });
-}
-
-#[test]
-fn overdue_query_of_a_client_with_a_fast_clock_is_not_resumed() {
-    let (timeout, skew) = (Duration::from_secs(25), Duration::from_secs(40));
-    let workload = build_workload(Shape::Aggregate, 2, 0.5);
-    run_with_seeds("fault-free", 3, async |world| {
-        let (client, mut request) = (world.start_skewed_client(skew.as_millis() as i64), world.create_request(timeout));
-        request.started_at += skew;
-        client.list_history(1).await?;
-        world.change_faults(|faults| faults.invoke_error = Some(CloudErrorKind::Throttled));
-        let query_id = client.submit_query(request, &workload.graph).await?.get_record().query_id;
-        sleep(skew + Duration::from_secs(1)).await;
-        world.change_faults(|faults| faults.invoke_error = None);
-        let result = world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result;
-        ensure!(result.is_err_and(|failure| failure.kind == FailureKind::Timeout));
-        Ok(())
     });
 }
 

@@ -427,3 +427,25 @@ fn cost_limit_holds_if_helpers_start_just_before_it() {
         });
     }
 }
+
+#[test]
+fn throttled_query_that_cannot_reach_its_cost_limit_keeps_workers_without_a_heartbeat() {
+    let workload = build_workload(Shape::Aggregate, 40, 20.0);
+    let count_early_exits = |limit_dollars| {
+        let profile = create_profile(|profile| profile.launcher.account_concurrency = 35);
+        run_simulation(profile, 0, async |world| {
+            world.change_faults(|faults| faults.first_read_only_worker_index = Some(3));
+            let mut request = world.create_request(Duration::from_secs(300));
+            request.cost_limit_dollars = Some(limit_dollars);
+            let handle = world.start_client().submit_query(request, &workload.graph).await?;
+            handle.wait_for_outcome().await?;
+            world.wait_until_idle().await;
+            let workers = world.list_workers();
+            let exit_ages = workers.iter().map(|worker| (worker.exited_at - world.started_at).as_secs());
+            anyhow::Ok(exit_ages.filter(|seconds| (7..15).contains(seconds)).count())
+        })
+        .unwrap()
+    };
+    assert!(count_early_exits(0.2) > 0, "control");
+    assert_eq!(count_early_exits(5.0), 0);
+}

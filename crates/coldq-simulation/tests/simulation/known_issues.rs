@@ -208,3 +208,25 @@ fn cost_limit_of_a_throttled_detached_query_holds_on_overloaded_machines() {
     assert!(measure_excess_seconds(0, 0) <= 10.0, "control");
     assert!((0..8).all(|seed| measure_excess_seconds(400, seed) <= 10.0), "the query was stopped late");
 }
+
+#[test]
+#[should_panic(expected = "the overdue query was resumed")]
+fn overdue_query_of_a_client_with_a_fast_clock_is_not_resumed() {
+    let workload = build_workload(Shape::Aggregate, 2, 0.5);
+    let is_timed_out = |skew: Duration| {
+        simulate(create_profile(|_| {}), async |world| {
+            let client = world.start_skewed_client(skew.as_millis() as i64);
+            let mut request = world.create_request(Duration::from_secs(25));
+            request.started_at += skew;
+            client.list_history(1).await?;
+            world.change_faults(|faults| faults.invoke_error = Some(CloudErrorKind::Throttled));
+            let query_id = client.submit_query(request, &workload.graph).await?.get_record().query_id;
+            sleep(Duration::from_secs(41)).await;
+            world.change_faults(|faults| faults.invoke_error = None);
+            let result = world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result;
+            Ok(result.is_err_and(|failure| failure.kind == coldq_protocol::FailureKind::Timeout))
+        })
+    };
+    assert!(is_timed_out(Duration::ZERO), "control");
+    assert!(is_timed_out(Duration::from_secs(40)), "the overdue query was resumed");
+}

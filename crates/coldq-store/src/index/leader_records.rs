@@ -26,6 +26,14 @@ async fn call_store_node<T: DeserializeOwned>(peer: &Peer, request: BlockRequest
     timeout(STORE_NODE_TIMEOUT, peer.call_idempotent(&request)).await.ok()?.ok()
 }
 
+/// `replies` has each recording node's reply to `HasIndexTerm`: `None` if it is silent, `Some(None)` if it has no records.
+///
+/// Such a node is new, or has only run an earlier release. One new disk must not decide for silent nodes with records.
+fn can_follow_leader(replies: &[Option<Option<bool>>]) -> bool {
+    let empty_node_count = replies.iter().filter(|reply| **reply == Some(None)).count();
+    replies.contains(&Some(Some(true))) || empty_node_count * 2 > replies.len() && !replies.contains(&Some(Some(false)))
+}
+
 impl Replica {
     fn create_recording_peers(&self) -> Vec<Peer> {
         self.topology.create_peers(Role::Store).into_iter().take(RECORDING_NODE_COUNT).collect()
@@ -61,9 +69,7 @@ impl Replica {
         let (group, term, peers) = (self.group, leader_id.term.0, self.create_recording_peers());
         let ask_node = |peer| call_store_node::<Option<bool>>(peer, BlockRequest::HasIndexTerm { group, term });
         let replies = join_all(peers.iter().map(ask_node)).await;
-        // Store nodes without any record are new, or have only run an earlier release.
-        let has_no_record = replies.contains(&Some(None)) && !replies.contains(&Some(Some(false)));
-        if replies.contains(&Some(Some(true))) || has_no_record {
+        if can_follow_leader(&replies) {
             return None;
         }
         let addresses = self.topology.get_addresses(Role::Index);
@@ -78,5 +84,22 @@ impl Replica {
             addresses[usize::from(nodes[index])],
             addresses.join(",")
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::can_follow_leader;
+
+    #[test]
+    fn unknown_leader_is_followed_only_if_a_majority_of_store_nodes_has_no_records() {
+        let (silent, empty, lacks_term, has_term) = (None, Some(None), Some(Some(false)), Some(Some(true)));
+        assert!(can_follow_leader(&[empty]));
+        assert!(can_follow_leader(&[empty, empty, silent]));
+        assert!(can_follow_leader(&[silent, lacks_term, has_term]));
+        assert!(!can_follow_leader(&[empty, silent, silent]));
+        assert!(!can_follow_leader(&[empty, empty, silent, silent]));
+        assert!(!can_follow_leader(&[empty, empty, lacks_term]));
+        assert!(!can_follow_leader(&[silent]));
     }
 }
