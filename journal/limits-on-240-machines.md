@@ -29,3 +29,27 @@ Analysts' answers were compared with those of the first run without faults, not 
 
 **Question.** The queue, the accounting and the division in waves changed after the main number was measured. Did the held-out queries get slower, and does a shuffle in waves now end in time?
 One machine has no slow neighbor and no wide last wave, and the simulation has twice preferred a policy that real machines do not. So this needs the 240 machines of [that measurement](where-time-goes.md).
+
+**Method.** Commit 8a5b9d3c, with that measurement's command, seed and 40 queries, on other machines. They were held for 23 minutes, or 195 core-hours. No query failed.
+All 116 answers equal those of 49f015e9, of which 64 had been compared with DuckDB on a sample.
+
+| One run each, not alternating | Arrival order: 49f015e9 | 8a5b9d3c | Sorted: 49f015e9 | 8a5b9d3c |
+|---|---|---|---|---|
+| p50; p95; worst, s | 7.7; 14.8; 19.9 | 6.8; 14.2; 19.9 | 4.1; 8.9; 15.5 | 3.9; 8.3; 13.4 |
+| Time, geometric mean; the worst query's ratio | 1 | 0.94; 1.24 | 1 | 0.98; 1.29 |
+| Dollars for each query | 0.097 | 0.093 | 0.033 | 0.031 |
+| Workers' CPU s | 19,225 | 18,161 | 8,269 | 7,959 |
+
+Different machines explain a change of that size, so this shows no cost and no gain. Three of the queries then alternated three times with the engine of 75d8752, under the same stand-ins:
+
+| Seconds | Arrival order: 75d8752 | 8a5b9d3c | Sorted: 75d8752 | 8a5b9d3c |
+|---|---|---|---|---|
+| `depth_quantiles` | 9.7, 9.2, 9.5 | 9.4, 10.0, 10.3 | 5.3, 5.2, 5.2 | 4.8, 4.8, 4.9 |
+| `quotes_before_largest_trade` | 2.6, 4.2, 2.5 | 2.6, 3.9, 3.6 | 2.1, 2.0, 1.7 | 1.9, 2.3, 2.0 |
+| `venue_price_leadership` | 11.2, 11.2, 11.7 | 10.6, 12.1, 11.1 | 5.6, 5.3, 6.3 | 5.7, 6.0, 5.8 |
+| Geometric mean of the medians' ratios | 1 | **1.14** | 1 | 0.98 |
+
+The 1.14 is mostly the short query's, and in arrival order the ranges of each query overlap. At 49f015e9, five queries gave 0.93 and 1.00, so a small loss in arrival order is not excluded.
+
+**Waves.** A distinct count of 5.7 billion texts, with 960 and about 850 tasks, took 19.4 s twice in waves of 480, and 22.6 s in one wave, with equal answers. In waves, the longest task took 1.9 to 2.3 times its stage's mean, against 7.7 in WAV1.
+That is half of WAV1's data, and the build without the fix was not run on it.

@@ -11,3 +11,6 @@
   A scan that has such a file fails with its error before the launch. Errors of the store are not deferred, since they must not change the inferred types. Files that only conflict with each other still fail.
 - Cost: a file that was cut to zero bytes is no longer detected without `trailer`, like one that was cut after any row.
 - Tests: `tests/csv/test_csv_patterns.py`. The case of `test_read_csv.py` that expected an error for zero bytes now has a blank line.
+
+**Left open** (the model that tested that repair, FXS4). If the only sampled file with values in a column is malformed, the column is `VARCHAR`, as is any that is empty in the sample. `max` then compares texts. The query was refused before.
+Sampling another file would make that rarer, but not impossible.

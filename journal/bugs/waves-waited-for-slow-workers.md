@@ -22,3 +22,4 @@ The last two rows are equal here. The repetition needs no permit, so it also cov
 **Cost.** Fewer lagging tasks get helpers. A single scan of 960 tasks in waves of 480 took 18.5 to 18.7 s instead of 16.8 to 18.7 s. An eighth of `waves-scan-8k` took 110 and 114 s instead of 112 and 123 s.
 
 **Test.** `shuffle_in_waves_does_not_wait_for_its_slow_workers`. Three smaller workloads passed without the fix, so it runs the whole scenario.
+On [240 machines](../limits-on-240-machines.md#did-the-fixes-cost-speed), half of the data took 19.4 s in waves and 22.6 s in one.

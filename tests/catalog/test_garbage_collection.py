@@ -395,6 +395,9 @@ def test_one_wrong_clock_in_the_store_deletes_no_files_of_a_running_write(instal
     proxied_cloud.client_proxy.handler = advance_date
     installation.run_command("gc")
     assert list_paths(installation, "catalog/data/") + list_paths(installation, "results/coldq-staged") == paths
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
+    installation.run_command("gc")
+    assert not {*list_paths(installation, "catalog/data/"), *list_paths(installation, "results/")} & {*paths}
 
 
 def test_saved_result_cannot_become_a_table(installation):
