@@ -136,7 +136,7 @@ class Operator:
                 needed_keys = list(filter(self.is_needed, keys))
                 decisions |= dict.fromkeys(needed_keys, "--accept")
                 options = options if needed_keys else ["--missing-files=drop"]
-            elif "sorted are missing" in process.stderr:
+            elif "sorted are missing" in process.stderr or "now missing or overwritten" in process.stderr:
                 self.counts["decision about missing files", "succeeded"] += 1
                 options = ["--missing-files=drop"]
             else:

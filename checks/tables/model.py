@@ -87,6 +87,8 @@ class Table:
     """Those of the remembered files."""
     promoted_sources: frozenset[File] = frozenset()
     """Also those whose retirement has ended."""
+    unpromoted_files: frozenset[File] = frozenset()
+    """A restore has ended their promotion. Only those in `base_files` count."""
     intact_sources: frozenset[tuple[File, File]] = frozenset()
     """Pairs each source of a part of whole listed files with its promoted files, until one of those changes."""
     has_deletions: bool = False
@@ -329,12 +331,13 @@ def predict_refresh_with_moves(
     drops_missing_files = options.drops_missing_files
     if drops_missing_files is None:
         drops_missing_files = table.drops_missing_files and not table.is_copied
-    checks_copy = table.is_copied and options.drops_missing_files is False
     old_keys, unconfirmed_keys = {file.key for file in old_files}, {file.key for file in unconfirmed_files}
     kept_files = [file for file in files if file.key in old_keys]
-    later_files = [file for file in unconfirmed_files if file.key not in old_keys and checks_copy]
+    later_files = [file for file in unconfirmed_files if file.key not in old_keys and table.is_copied]
+    unpromoted_keys = {file.key for file in table.unpromoted_files & old_files if file.rows}
     if (
-        (checks_copy and any(file.rows and file.key in unconfirmed_keys for file in invalid_sources))
+        (table.is_copied and any(file.rows and file.key in unconfirmed_keys for file in invalid_sources))
+        or (unpromoted_keys - (kept_keys - unconfirmed_keys) and not drops_missing_files)
         or has_overlapping_pair(later_files, [file for file in kept_files if not table.lacks_rows(file)])
         or ({file.key for file in invalid_sources} - kept_keys and not drops_missing_files)
         or (
@@ -380,6 +383,7 @@ def predict_refresh_with_moves(
         ignored_files=table.ignored_files | ignored_files,
         doubtful_files=table.doubtful_files - files - ignored_files | doubtful_files,
         merged_ranges=table.merged_ranges | moved_ranges,
+        unpromoted_files=table.unpromoted_files & old_files,
         is_copied=False,
         archived_files=files & listing.archived_files,
         price_type=options.price_type or table.price_type,
@@ -489,12 +493,13 @@ def store_order(outcome: Outcome, order: Order, has_fault: bool) -> Outcome:
 
 
 def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> set[Outcome]:
-    """Without `days`, it takes the parts with a missing or archived source, and in a copy with an overwritten one."""
+    """Without `days`, it takes the parts with a missing or archived source, or else in a copy an overwritten one."""
     readable_keys = {file.key for file in listing.files - listing.archived_files}
     outcomes = set()
     if days is None:
         parts = {part for part in table.parts if {file.key for file in part.sources} - {None} - readable_keys}
-        parts |= {part for part in table.parts if table.is_copied and select_listed_files(part.sources) - listing.files}
+        if table.is_copied and not parts:
+            parts = {part for part in table.parts if select_listed_files(part.sources) - listing.files}
     else:
         parts = {part for part in table.parts if part.may_have_days(days)}
         unsorted_files = [file for file in table.list_scanned_user_files() if has_overlap(days, list_days([file]))]
@@ -618,7 +623,7 @@ def predict_restore(table: Table, listing: Listing, source_listing: Listing, ear
     If another file may replace a deleted source, the part stays, and the next refresh must ask.
     """
     is_restorable = earlier.exists and earlier.list_scanned_user_files() <= listing.files - listing.archived_files
-    earlier = replace(earlier, is_copied=False)
+    earlier = replace(earlier, is_copied=table.exists and table.is_copied)
     if table.exists and (table.is_copied or not table.drops_missing_files):
         earlier = replace(earlier, drops_missing_files=False)
     if not is_restorable:
@@ -645,5 +650,7 @@ def predict_restore(table: Table, listing: Listing, source_listing: Listing, ear
         restored = promote_parts(earlier, parts - kept_parts)
         ends_promotion = restored.base_files & (table.promoted_sources - table.base_files)
         drops_missing_files = earlier.drops_missing_files and not kept_parts and not ends_promotion
-        outcomes.add(Outcome(replace(restored, drops_missing_files=drops_missing_files), True))
+        unpromoted_files = ends_promotion.union(*(t.unpromoted_files & t.base_files for t in (table, restored)))
+        restored = replace(restored, drops_missing_files=drops_missing_files, unpromoted_files=unpromoted_files)
+        outcomes.add(Outcome(restored, True))
     return outcomes

@@ -12,7 +12,7 @@ Test files are strict expected failures in `tests/known_issues/`; "simulation" i
 | K35 | One task sets the query's time | [Open for some ties](tied-ranks-run-in-one-task.md), and for tasks that [cannot be divided](../task-division.md) | `test_band_and_rank_issues.py` |
 | K36 | Exchange downloads can get a worker killed for memory | [Fixed once without a reproduction](../memory-outside-the-pool.md) | None |
 | K37, K38 | Missed targets of speed; slow planning | `docs/performance.md` has the figures. `optimize` [indexes once for each batch](../concurrent-optimize.md) | None: they need many machines |
-| K40 | A late placeholder of a failed `COPY` blocks a refresh | [Open](paused-client-confirms-deleted-export.md). The error names the file to delete | None: it needs a PUT that the store runs late |
+| K40 | A late placeholder of a failed `COPY` blocks a refresh | [Open](paused-client-confirms-deleted-export.md). The error names the file to delete | `test_table_upkeep_issues.py` |
 | K44 | A timeout's outcome is unknown | [No fix is possible](../limits-without-a-fix.md#an-unknown-outcome-if-the-store-is-slow-at-the-deadline) | `test_statement_report_issues.py` |
 | K46, K47, K49, K50, K75, K76 | The cost limit's bounds are missed; extra watchdogs; a late scratch object | [Narrowed](cost-limit-missed-its-bounds.md), and [partly open](../limits-without-a-fix.md#workers-that-only-their-caller-can-see-k46-to-k48-k75-k76) | Simulation |
 | K52 | JDBC cannot cancel a write | [Open](../jdbc-without-the-driver.md) | None: the driver has never been run |

@@ -9,11 +9,46 @@
 | UPG7 | That refresh added a later correction beside the old rows | New files were compared only with remembered ones | In a copy, that option also compares them with the base files |
 
 **Rejected without a trial.** Keeping the promotion across a restore: a restore is the documented way to undo a wrong one.
-Asking in each first refresh of a copy, without the option: a nightly job would then fail after a mere move of its catalog, and every refresh would need two more requests.
 
-**Cost.** After a restore of a backup, late files of a day that it has need one `--accept`. A `table restore` reads both states.
+## The plain refresh of a copy
 
-**Open.** If the restored version has no part for the sources, a refresh follows their deletion like that of any unsorted file. Nothing in that state can mark them without a new field, which the previous release would refuse.
-The expected failure is `test_restore_to_before_the_sorting_keeps_a_promoted_day`.
+The first fix asked only with `--missing-files fail`, so a nightly job that ran first still lost or doubled the day. Asking the same without the option would fail an ordinary night after a mere move of the catalog:
+all files overlap in a table without a day column, and most do beside an expiry.
 
-**Tests.** The last four in `tests/tables/test_restored_backups.py`. The model in `checks/tables` has the three rules.
+So every first refresh asks about overwritten sources. Without the option, it asks about an overlapping file only on evidence: a directory or a candidate day column shows the same day, and no candidate separates the two.
+
+**Cost.** One LIST and one GET in a refresh that has a new file. In a copy, late files of a day that it has, and overwritten sources, need one `--accept`.
+
+**Open.** Without a day column, a correction has the statistics of the next day. With another load time, it has those of the next day with the same expiry. Only the option finds these.
+A table that is still in formats 1 to 3 is asked only with the option too. Asking by default failed a stored scenario of an upgrade, `column_that_no_file_has_any_more`, whose catalog is a copy with overwritten sources.
+
+## A restore to a version before the sorting
+
+Ending the stored choice protects only missing sources of parts. A refresh still followed the deletion of an unsorted file, and any overwrite.
+Now the restore marks each file whose promotion it ends, in a new field of the table's state. A refresh fails if a marked file is missing or overwritten, unless the user drops or accepts it.
+A mark ends when its file is promoted again or leaves the table, and a further restore keeps it.
+`test_restore_keeps_a_part_whose_sources_exist` required that such an overwrite replace the rows unasked. It now requires the refusal, and the same rows after `--accept`.
+
+| Rejected without a trial | Why |
+|---|---|
+| Adding the promoted files to the restored state as a part | A later `DELETE` may have removed them, and a restore must be able to undo a sorting |
+| Keeping the promoted part's description, which needs no new field | Columns are inferred from it, so a corrected file would keep its old type |
+
+**Cost.** A `table restore` reads both states, and for a removed table the versions since its removal. The previous release refuses to change a table that has marks, and its `gc` fails while a retained version has them. That follows from its check for unknown fields, and was not run.
+
+**Open.** The restore finds promotions in the last version that has the table, so it finds none if the table was removed and added again. Reading the state of each version since the restored one was not tried.
+
+## Found by the model that tested the first fix
+
+| ID | Symptom | Cause | State |
+|---|---|---|---|
+| FXQ1 | `--missing-files drop` in a backup skipped both questions | Only `fail` asked | Every first refresh asks |
+| FXQ2 | A promotion for a deleted day also promoted a corrected one, which then counted twice | It took all overwritten sources, which no error had named | It takes them only if no source is missing or archived |
+| FXQ3 | After `table restore` in a backup, the refresh asked nothing | The restore counted as the table's first listing | It keeps the catalog marked as a copy. The mark is the catalog's, so each other table is asked once more |
+| FXQ4 | The restore of a removed table ended a promotion silently | It read only the latest version | It reads the last one that has the table |
+| FXQ5 | A backup adds a later file beside the inserted rows that it replaced | Only listed files are compared | Open, not tried. An inserted file may span many days |
+| FXQ6 | After `--day-column date`, the next hour is refused although the order has a `BIGINT` event time | Only dates and timestamps separate files | Open, not tried. `--day-column ts` avoids it |
+| FXQ7 | A retired file in an archive tier failed each refresh | Its footer was read for a missing range | The range stays unknown. The test is in `tests/tables/test_ambiguous_days.py` |
+| FXQ8 | A new catalog whose client is slow counts as a copy | The store's time is compared with the client's | Open, not tried. A tolerance would miss a quick restore |
+
+**Tests.** `tests/tables/test_restored_backups.py`, and the model in `checks/tables`. The open cases have expected failures in `tests/known_issues/test_table_upkeep_issues.py`.

@@ -119,7 +119,9 @@ def test_restore_keeps_a_part_whose_sources_exist(table):
     table.promote_parts("--all")
     assert "promoted" not in restore_table(table.cloud, number).stderr
     table.put_file("day=1/a.parquet", id=[7])
-    table.refresh_files()
+    table.assert_refresh_fails("now missing or overwritten")
+    assert table.run_sql("SELECT id FROM t") == ["1"]
+    table.refresh_files("--accept", f"{table.url}/day=1/a.parquet")
     assert table.run_sql("SELECT id FROM t") == ["7"]
 
 

@@ -1,17 +1,23 @@
 """Known issues: files whose records lack what would tell a harmless case from a harmful one."""
 
+import signal
 from datetime import datetime
+from uuid import uuid4
 
 import pytest
 
 from harness.cloud import start_cloud
-from harness.process import CommandError
+from harness.process import CommandError, run_coldq
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
+from harness.tools import create_faketime_variables
 from tests.catalog.test_attached_catalogs import catalogs, check_deletion_beside_write  # noqa: F401
 from tests.support.multipart_uploads import upload_in_parts
 from tests.support.old_catalogs import OldCatalog, read_objects
 from tests.support.optimized_tables import Table
 from tests.support.parquet_files import encode_file
 from tests.tables.test_ambiguous_days import HOUR_DIRECTORIES
+from tests.tables.test_restored_backups import copy_catalog
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="fastparquet gives a categorical the same index")
@@ -144,17 +150,86 @@ def test_later_day_needs_no_decision_after_one_small_epoch_time(cloud):
     assert table.add_files(check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refresh follows the deletion of an unsorted file")
-def test_restore_to_before_the_sorting_keeps_a_promoted_day(cloud):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next day's file looks the same")
+def test_plain_refresh_of_a_backup_asks_about_a_later_correction_without_a_day(cloud):
+    table = Table(cloud)
+    table.put_file("old.parquet", id=[1, 2])
+    table.add_files()
+    backup = copy_catalog(table)
+    table.put_file("new.parquet", id=[1, 2, 3])
+    assert backup.cloud.run_command("table", "refresh", check=False).returncode == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restore reads promotions only in the table's last version"
+)
+def test_restore_of_a_replaced_table_keeps_a_promoted_day(cloud):
     table = Table(cloud)
     for day in (1, 2):
         table.put_file(f"day={day}/a.parquet", id=[day])
     number = int(table.add_files().stdout)
     table.optimize_files()
     table.promote_parts("--partition", "day=1")
+    table.cloud.run_command("table", "remove", "t")
+    table.add_files()
     table.cloud.run_command("table", "restore", "t", "--dataset-version", number)
     table.delete_file("day=1/a.parquet")
     assert table.add_files(check=False).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy compares new files only with listed ones")
+def test_refresh_of_a_backup_asks_about_a_later_correction_of_inserted_rows(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1])
+    table.add_files()
+    table.run_sql("INSERT INTO t BY NAME SELECT 2 AS id, 2 AS day")
+    backup = copy_catalog(table)
+    table.put_file("day=2/a.parquet", id=[2, 3])
+    assert backup.cloud.run_command("table", "refresh", "--missing-files=fail", check=False).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the order's dates and timestamps separate files")
+def test_next_hour_needs_no_decision_if_the_order_has_an_integer_event_time(cloud):
+    table, start_seconds = Table(cloud), 1_767_603_600
+    table.put_file("date=2026-01-05/hour=9/a.parquet", id=[1, 2], ts=[start_seconds] * 2)
+    table.add_files("--day-column", "date")
+    table.optimize_files("--partition-by", "date", "--sort-by", "id,ts")
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    table.put_file("date=2026-01-05/hour=10/a.parquet", id=[1, 2], ts=[start_seconds + 3600] * 2)
+    assert table.add_files(check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store dates version 1 after the last listing")
+def test_new_catalog_of_a_client_with_a_slow_clock_is_no_copy(cloud):
+    table = Table(cloud)
+    for day in (1, 2):
+        table.put_file(f"day={day}/a.parquet", id=[day])
+    variables = {**table.cloud.variables, **create_faketime_variables("-10m")}
+    run_coldq("table", "add", "t", table.url, "--missing-files=drop", variables=variables)
+    run_coldq("table", "refresh", variables=variables)
+    table.optimize_files()
+    table.delete_file("day=1/a.parquet")
+    assert table.add_files(check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing can cancel the PUT of a placeholder")
+def test_late_placeholder_of_a_failed_export_blocks_no_refresh(cloud):
+    table, late_requests = Table(cloud, f"exports/{uuid4().hex}"), []
+    sql = f"COPY (FROM range(10)) TO '{table.url}/' (APPEND)"
+    table.cloud.run_command("query", sql)
+    table.add_files()
+
+    def withhold_placeholder(request, process):
+        if request.method != "PUT" or "/exports/" not in request.path or "incomplete" in request.path:
+            return forward_request(request)
+        late_requests.append(request)
+        return process.send_signal(signal.SIGINT)
+
+    assert "may still create" in run_proxied_command(table.cloud, withhold_placeholder, "query", sql).stderr
+    table.refresh_files()
+    forward_request(late_requests[0])
+    if (process := table.add_files(check=False)).returncode != 0:
+        pytest.fail(process.stderr)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a DELETE's own reads are checked only in its catalog")

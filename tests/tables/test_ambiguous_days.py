@@ -4,6 +4,8 @@ from datetime import date, datetime
 
 import pytest
 
+from harness.proxied_command import run_proxied_command
+from harness.proxy import create_s3_error, forward_request
 from tests.support.optimized_tables import Table
 from tests.support.parquet_files import encode_file
 from tests.tables.test_corrections import DAY, name_files, put_rows, read_ids
@@ -128,6 +130,26 @@ def test_range_that_was_not_remembered_is_found_after_a_deletion(table, is_promo
     table.refresh_files("--day-column", "seconds")
     put_delivery(table, "again", 8, seconds=[EPOCH_TIME] * 2)
     table.assert_refresh_fails("again` may repeat rows")
+
+
+def test_retired_file_in_an_archive_tier_does_not_fail_a_refresh(table):
+    for day in (5, 6):
+        table.put_file(f"asof=2026010{day}/a.parquet", id=[day], seconds=[EPOCH_TIME + day * DAY_SECONDS])
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 5")
+    table.optimize_files("--sort-by", "seconds")
+    table.put_file("asof=20260107/a.parquet", id=[7], seconds=[EPOCH_TIME + 7 * DAY_SECONDS])
+    refused_requests = []
+
+    def refuse_retired_file(request, _):
+        if not request.path.endswith("20260105/a.parquet"):
+            return forward_request(request)
+        refused_requests.append(request)
+        return create_s3_error(403, "InvalidObjectState")
+
+    process = run_proxied_command(table.cloud, refuse_retired_file, "table", "refresh")
+    assert refused_requests and process.returncode == 0, process.stderr
+    assert read_ids(table) == [6, 7]
 
 
 def test_order_that_ends_in_an_expiry_does_not_make_it_the_day(table):

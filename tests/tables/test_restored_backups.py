@@ -1,6 +1,7 @@
 """A backup or a restored version lacks later promotions and corrections, so a refresh must not guess them."""
 
 import time
+from datetime import date, datetime
 
 import pyarrow
 import pytest
@@ -94,22 +95,24 @@ def copy_catalog(table):
     return backup
 
 
+@pytest.mark.parametrize("options", [[], ["--missing-files=fail"]])
 @pytest.mark.parametrize("keeps_old_rows", [False, True])
-def test_prescribed_refresh_of_a_backup_asks_about_an_overwritten_source(table, keeps_old_rows):
+def test_prescribed_refresh_of_a_backup_asks_about_an_overwritten_source(table, keeps_old_rows, options):
     backup, accept = copy_catalog(table), f"--accept={table.url}/day=1/a.parquet"
     table.put_file("day=1/a.parquet", id=[4])
-    backup.assert_refresh_fails("may have promoted these files", "--missing-files=fail")
+    backup.assert_refresh_fails("may have promoted these files", *options)
     if keeps_old_rows:
         assert "promoted 1 part" in backup.promote_parts().stderr
-    backup.refresh_files("--missing-files=fail", accept)
+    backup.refresh_files(*options, accept)
     assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1"] * keeps_old_rows + ["2", "3", "4"]
     assert "promoted 1 part" not in table.promote_parts().stderr
     table.refresh_files("--missing-files=fail")
     assert table.run_sql("SELECT id FROM t ORDER BY id") == ["2", "3", "4"]
 
 
+@pytest.mark.parametrize("options", [[], ["--missing-files=drop"], ["--missing-files=fail"]])
 @pytest.mark.parametrize("is_sorted", [False, True])
-def test_prescribed_refresh_of_a_backup_asks_about_a_later_correction(cloud, is_sorted):
+def test_prescribed_refresh_of_a_backup_asks_about_a_later_correction(cloud, is_sorted, options):
     table = Table(cloud)
     table.put_file("day=1/old.parquet", id=[1, 2])
     table.add_files()
@@ -118,14 +121,124 @@ def test_prescribed_refresh_of_a_backup_asks_about_a_later_correction(cloud, is_
     backup, name = copy_catalog(table), f"{table.url}/day=1/new.parquet"
     table.put_file("day=1/new.parquet", id=[1, 2, 3])
     table.put_file("day=2/next.parquet", id=[4])
-    assert "next.parquet" not in backup.assert_refresh_fails("new.parquet` may have replaced", "--missing-files=fail")
-    backup.refresh_files("--missing-files=fail", "--retire", name)
+    assert "next.parquet" not in backup.assert_refresh_fails("new.parquet` may have replaced", *options)
+    backup.refresh_files(*options, "--retire", name)
     assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "4"]
     backup.run_sql("DELETE FROM t WHERE day = 1")
     backup.refresh_files("--accept", name, "--retire", f"{table.url}/day=1/old.parquet")
     backup.put_file("day=2/late.parquet", id=[5])
     backup.refresh_files("--missing-files=fail")
     assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4", "5"]
+
+
+def test_promotion_for_a_missing_source_in_a_backup_leaves_a_corrected_day(table):
+    backup = copy_catalog(table)
+    table.delete_file("day=1/a.parquet")
+    table.put_file("day=2/a.parquet", id=[2, 4])
+    assert "promoted 1 part" in backup.promote_parts().stderr
+    backup.assert_refresh_fails("may have promoted these files")
+    backup.refresh_files(f"--accept={table.url}/day=2/a.parquet")
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4"]
+
+
+def test_refresh_after_a_restore_in_a_backup_still_asks(table):
+    number = int(table.refresh_files().stdout)
+    backup = copy_catalog(table)
+    table.put_file("day=2/new.parquet", id=[2, 4])
+    restore_table(backup, number)
+    backup.assert_refresh_fails("new.parquet` may have replaced", "--missing-files=fail")
+    backup.refresh_files("--retire", f"{table.url}/day=2/new.parquet")
+    table.put_file("day=3/late.parquet", id=[5])
+    backup.refresh_files()
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "5"]
+
+
+# Each returns the directory and the further columns of a day's file.
+DAY_LAYOUTS = {
+    "directory": lambda day: (f"date=2026-01-0{day}/", {}),
+    "calendar": lambda day: (f"year=2026/month=1/day={day}/", {}),
+    "other_directory": lambda day: (f"asof=2026010{day}/", {}),
+    "month": lambda day: ("month=1/", {"ts": [datetime(2026, 1, day)] * 2}),
+    "epoch": lambda day: ("", {"ts": [1_767_605_400 + day * 86_400] * 2}),
+    "expiry": lambda day: ("", {"ts": [datetime(2026, 1, day)] * 2, "expiry": [date(2026, 3, 20)] * 2}),
+    "nulls": lambda day: ("", {"ts": [datetime(2026, 1, day), None]}),
+    "no_day": lambda day: ("", {}),
+}
+
+
+@pytest.mark.parametrize("layout", DAY_LAYOUTS)
+def test_plain_refresh_of_a_backup_asks_about_a_known_day_and_adds_the_next(cloud, layout):
+    table = Table(cloud)
+
+    def put_day(day, name):
+        directory, columns = DAY_LAYOUTS[layout](day)
+        table.put_file(f"{directory}{name}.parquet", id=[1, 2], label=[name] * 2, **columns)
+
+    put_day(1, "old")
+    table.add_files()
+    backups = [copy_catalog(table) for _ in range(2)]
+    put_day(2, "next")
+    backups[0].refresh_files()
+    assert backups[0].run_sql("SELECT count(*) FROM t") == ["4"]
+    put_day(1, "new")
+    if layout == "no_day":
+        backups[1].assert_refresh_fails("may have replaced", "--missing-files=fail")
+    else:
+        assert "next.parquet" not in backups[1].assert_refresh_fails("new.parquet` may have replaced")
+
+
+def end_promotion(cloud, is_sorted):
+    """Returns the table, the restored version and the version of the promotion."""
+    table = Table(cloud)
+    for day in (1, 2):
+        table.put_file(f"day={day}/a.parquet", id=[day])
+    numbers = [int(table.add_files("--missing-files=drop").stdout), int(table.optimize_files().stdout)]
+    promoted_number = int(table.promote_parts("--partition", "day=1").stdout)
+    restore_table(table, numbers[is_sorted])
+    return table, numbers[is_sorted], promoted_number
+
+
+def restore_table(table, number):
+    table.cloud.run_command("table", "restore", "t", "--dataset-version", number)
+
+
+@pytest.mark.parametrize(("is_sorted", "is_overwritten"), [(False, False), (False, True), (True, True)])
+def test_restore_to_before_the_sorting_keeps_a_promoted_day(cloud, is_sorted, is_overwritten):
+    table, number, promoted_number = end_promotion(cloud, is_sorted)
+    restore_table(table, number)
+    table.put_file("day=3/a.parquet", id=[3])
+    table.refresh_files()
+    table.run_sql("INSERT INTO t BY NAME SELECT 4 AS id, 4 AS day; DELETE FROM t WHERE day = 2")
+    if is_overwritten:
+        table.put_file("day=1/a.parquet", id=[5])
+    else:
+        table.delete_file("day=1/a.parquet")
+    table.assert_refresh_fails(f"now missing or overwritten: `{table.prefix}/day=1/a.parquet`")
+    table.refresh_files(f"--accept={table.url}/day=1/a.parquet" if is_overwritten else "--missing-files=drop")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["3", "4"] + ["5"] * is_overwritten
+    restore_table(table, promoted_number)
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2"]
+
+
+def test_restore_of_a_removed_table_keeps_a_promoted_day(cloud):
+    table, number, promoted_number = end_promotion(cloud, is_sorted=False)
+    restore_table(table, promoted_number)
+    table.cloud.run_command("table", "remove", "t")
+    table.run_sql("CREATE VIEW v AS SELECT 1")
+    restore_table(table, number)
+    table.delete_file("day=1/a.parquet")
+    table.assert_refresh_fails("now missing or overwritten")
+
+
+def test_file_whose_promotion_ended_can_be_promoted_again_and_others_deleted(cloud):
+    table, _, _ = end_promotion(cloud, is_sorted=False)
+    table.delete_file("day=2/a.parquet")
+    table.refresh_files()
+    table.optimize_files()
+    table.promote_parts("--all")
+    table.delete_file("day=1/a.parquet")
+    table.refresh_files()
+    assert table.run_sql("SELECT id FROM t") == ["1"]
 
 
 @pytest.mark.parametrize("deleted_day", [1, 2])

@@ -115,6 +115,14 @@ pub enum CatalogError {
     SourcesMissing { missing_keys: Vec<String>, related_keys: Vec<String> },
 
     #[error(
+        "`table restore` ended the promotion of these files, and they are now missing or overwritten: {}; to keep their \
+         rows, restore the files, or the version before that `table restore`. Or remove the rows with `--missing-files \
+         drop`, or with `--accept KEY` for an overwritten file",
+        format_keys(.0)
+    )]
+    UnpromotedFilesLost(Vec<String>),
+
+    #[error(
         "the catalog is a copy, and its original may have promoted these files before they were overwritten: {}; keep \
          their old rows with `coldq table promote`, or replace those with `--accept KEY`. A KEY that ends in `/` names a \
          directory",

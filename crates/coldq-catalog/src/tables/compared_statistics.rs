@@ -83,7 +83,11 @@ impl Catalog {
         let columns = readable_ranges.iter().map(|(_, column, _)| column).unique_by(|column| &column.name);
         let files = readable_ranges.iter().flat_map(|(.., files)| files).copied().unique_by(|object| &object.key);
         let (files, columns) = (files.collect_vec(), columns.cloned().collect_vec());
-        let statistics = self.read_statistics(bucket, files, columns).await?;
+        let statistics = match self.read_statistics(bucket, files, columns).await {
+            // A listing does not show the archive tiers of Intelligent-Tiering. An unknown range only overlaps more files.
+            Err(CatalogError::Store(error)) if error.get_code() == "InvalidObjectState" => return Ok(()),
+            statistics => statistics?,
+        };
         for (index, column, files) in readable_ranges {
             let keys = files.iter().map(|object| object.key.as_str());
             let keys = keys.filter(|&key| statistics.indices.contains_key(key)).collect_vec();

@@ -153,9 +153,9 @@ impl Catalog {
                 futures::try_join!(self.list_table_objects(record, &state), self.load_files(record, &column_indices))?;
             let statistics = files.index_statistics();
             let mut part_indices = state.select_parts(selection, &objects, &statistics)?;
-            if takes_overwritten_sources {
-                part_indices.extend(state.find_overwritten_parts(&objects));
-                part_indices = part_indices.into_iter().sorted().dedup().collect();
+            // A refresh names the overwritten sources only once none is missing, so the user has not decided about them yet.
+            if takes_overwritten_sources && part_indices.is_empty() {
+                part_indices = state.find_overwritten_parts(&objects);
             }
             let related_keys = state.check_promotion(&record.url, &part_indices, &objects)?;
             self.check_unseen_files(record, &state, selection, &part_indices, &objects).await?;

@@ -217,12 +217,16 @@ impl TableRefresh {
             let missing_ranges = next.list_unknown_ranges(&order, day_column, scan_list)?;
             catalog.read_remembered_ranges(&url.bucket, objects, &mut next, missing_ranges).await?;
         }
-        if choices.missing_files == Some(MissingFiles::Fail)
+        let counts_ambiguous_days = choices.missing_files == Some(MissingFiles::Fail);
+        // Formats 1 to 3 have no promotions, and the refresh that converts such a table asks its own questions.
+        let checks_copy = counts_ambiguous_days || previous.is_some_and(|record| !record.upgrade.needs_conversion());
+        if checks_copy
+            && plan.decisions.has_unconfirmed_files()
             && snapshot.is_none()
             && catalog.is_table_copied(base, name).await?
         {
             let statistics = catalog.load_compared_ranges(&record, &order, settings.day_column.as_deref()).await?;
-            plan.decisions.check_copied_table(&state, &next, &settings, &statistics)?;
+            plan.decisions.check_copied_table(&state, &next, &settings, &statistics, counts_ambiguous_days)?;
         }
         plan.decisions.check_decisions(&state, &mut next, &settings, &statistics)?;
 

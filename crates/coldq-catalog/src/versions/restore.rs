@@ -76,19 +76,49 @@ impl Catalog {
         Ok(Arc::new(record))
     }
 
-    /// Returns the keys of the base files of `table` that a promotion has retired in `current`.
-    async fn list_unpromoted_keys(&self, table: &TableRecord, current: &Arc<TableRecord>) -> Result<Vec<String>> {
+    /// Marks the base files of `table` that a promotion has retired in `current`, and returns their keys.
+    async fn mark_unpromoted_files(
+        &self,
+        table: &mut Arc<TableRecord>,
+        current: &Arc<TableRecord>,
+    ) -> Result<Vec<String>> {
         let current = self.convert_table(current).await?;
         let current_state = self.load_files(&current, &[]).await?.load_state().await?;
-        let state = self.load_files(table, &[]).await?.load_state().await?;
-        Ok(state.list_later_promoted_keys(&current_state))
+        let mut state = self.load_files(table, &[]).await?.load_state().await?;
+        let keys = state.mark_unpromoted_files(&current_state);
+        if !state.list_unpromoted_files().is_empty() {
+            let state_names = self.store_state(&state, &table.settings.state_names).await?;
+            Arc::make_mut(table).settings.state_names = state_names;
+        }
+        Ok(keys)
     }
 
-    /// Returns the record that restores `table`. `current` is the table in the latest version.
+    /// Returns table `name` in the last version after `number`, up to `base`, that has it.
+    async fn find_last_table(
+        &self,
+        base: &DatasetVersion,
+        name: &str,
+        number: u64,
+    ) -> Result<Option<Arc<TableRecord>>> {
+        let mut versions = std::pin::pin!(self.stream_history(base.clone(), number + 1));
+        loop {
+            match versions.try_next().await {
+                Ok(Some(version)) if version.find_table(name).is_none() => {}
+                Ok(version) => return Ok(version.and_then(|version| version.find_table(name).cloned())),
+                Err(error @ CatalogError::Store(_)) => return Err(error),
+                // A damaged record of a later version must not prevent a restore.
+                Err(_) => return Ok(None),
+            }
+        }
+    }
+
+    /// Returns the record that restores `table`. `current` is the table in the latest version, and `last` is the result of
+    /// [`Self::find_last_table`].
     async fn prepare_table(
         &self,
         table: &Arc<TableRecord>,
         current: Option<&Arc<TableRecord>>,
+        last: Option<&Arc<TableRecord>>,
     ) -> Result<(Arc<TableRecord>, Restoration)> {
         if table.snapshot.is_some() {
             return Ok((self.pin_scan_list(table).await?, Restoration::default()));
@@ -101,8 +131,8 @@ impl Catalog {
         }
         let (mut table, mut restoration) =
             self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current).await?;
-        if let Some(current) = current.filter(|current| !current.settings.state_names.is_empty()) {
-            restoration.unpromoted_keys = match self.list_unpromoted_keys(&table, current).await {
+        if let Some(last) = last.filter(|last| !last.settings.state_names.is_empty()) {
+            restoration.unpromoted_keys = match self.mark_unpromoted_files(&mut table, last).await {
                 // A restore also repairs a table whose latest state is damaged.
                 Err(CatalogError::CorruptRecord(_)) => Vec::new(),
                 Err(CatalogError::Store(error)) if error.kind == CloudErrorKind::NotFound => Vec::new(),
@@ -131,7 +161,8 @@ impl Catalog {
         }
         let (name, table) =
             source.tables.iter().find(|(other, _)| other.eq_ignore_ascii_case(name)).ok_or_else(not_found)?;
-        let table = Box::pin(self.prepare_table(table, base.find_table(name))).await;
+        let last = Box::pin(self.find_last_table(&base, name, number)).await?;
+        let table = Box::pin(self.prepare_table(table, base.find_table(name), last.as_ref())).await;
         if table.is_err() {
             // If the version has expired meanwhile, that is the cause.
             self.load_version(Some(number)).await?;
@@ -149,7 +180,7 @@ impl Catalog {
             };
             self.store_release_barrier(barrier_number).await?;
         }
-        let table = &table;
+        let (table, is_copied) = (&table, self.is_table_copied(&base, name).await?);
         let edit_version = async |mut version: DatasetVersion| {
             source.check_fields_are_known()?;
             if number < version.first_retained_number {
@@ -163,6 +194,10 @@ impl Catalog {
             version.insert_table(name, Arc::clone(table));
             // A refresh that has listed the table's URL earlier must list it again.
             version.record_listing(name);
+            if is_copied {
+                // The restore has decided about no new file, so the next refresh is still the first in the copy.
+                version.last_copied_number = version.get_listing_number(name);
+            }
             Ok(Some(version))
         };
         let version_number = self.update_version(base.clone(), edit_version).await?;

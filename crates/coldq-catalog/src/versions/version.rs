@@ -25,7 +25,8 @@ pub struct DatasetVersion {
     pub statement: String,
     /// The `COLDQ_URL` of the client that committed it, if that is not the catalog's own URL. A copy has none.
     pub(crate) installation_url: Option<ObjectLocation>,
-    /// The last version that was committed at another URL, from which the catalog was copied, or 0.
+    /// The last version that was committed at another URL, from which the catalog was copied, or 0. A restore of a table
+    /// that the copy has not listed yet counts too.
     pub(crate) last_copied_number: u64,
     /// The format of the stored record.
     pub(crate) format: u32,

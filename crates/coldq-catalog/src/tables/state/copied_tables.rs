@@ -11,14 +11,21 @@ use super::{FileStatistics, PendingDecisions, TableState};
 use crate::{CatalogError, DataFile, Result, TableSettings};
 
 impl PendingDecisions<'_> {
+    /// If false, [`Self::check_copied_table`] cannot fail.
+    pub fn has_unconfirmed_files(&self) -> bool {
+        !self.unconfirmed_keys.is_empty()
+    }
+
     /// Fails if a source of a part was overwritten, which is safe after a promotion, or if a new file overlaps a base file,
-    /// which it may have replaced. `statistics` describes the scan list of `next`.
+    /// which it may have replaced. `statistics` describes the scan list of `next`. Unless `counts_ambiguous_days`, both files
+    /// must be known to be of one day, so that the next day needs no decision in any table.
     pub fn check_copied_table(
         &self,
         previous: &TableState,
         next: &TableState,
         settings: &TableSettings,
         statistics: &FileStatistics,
+        counts_ambiguous_days: bool,
     ) -> Result<()> {
         let is_unconfirmed = |file: &&DataFile| file.row_count > 0 && self.unconfirmed_keys.contains(file.key.as_str());
         let sources = previous.parts.iter().flat_map(|part| &part.sources).map(|indexed| &indexed.file);
@@ -42,6 +49,10 @@ impl PendingDecisions<'_> {
             for rule in [OverlapRule::for_rows(&days)].into_iter().chain(OverlapRule::for_redeliveries(&days, &ranges))
             {
                 indices.extend(rule.find_overlap(&[key.as_str()], &ranges, &kept_files)?.file_indices);
+            }
+            if !counts_ambiguous_days && !indices.is_empty() {
+                let is_same_day = OverlapRule::find_same_day_files(&days, &ranges, &kept_files)?;
+                indices.retain(|&index| is_same_day[index]);
             }
             added_keys.extend((!indices.is_empty()).then(|| key.clone()));
             overlapped_keys.extend(indices.into_iter().map(|index| &kept_keys[index]));

@@ -63,6 +63,8 @@ pub struct TableState {
     pub(crate) parts: Vec<Part>,
     pub(crate) promoted_parts: Vec<PromotedPart>,
     pub(crate) remembered_files: Vec<RememberedFiles>,
+    /// The files whose promotion a restore has ended. Only those that are still base files count, and are stored.
+    pub(crate) unpromoted_files: Vec<RememberedFile>,
 }
 
 /// The output of one step of `table optimize`.

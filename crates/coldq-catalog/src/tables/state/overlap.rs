@@ -475,6 +475,23 @@ impl<'a> OverlapRule<'a> {
             .collect())
     }
 
+    /// Returns for each of `files` true if the directories or a candidate of `days` can tell its day from that of `ranges`,
+    /// and no candidate separates them. So unlike a rule, it relates no files for lack of evidence.
+    pub fn find_same_day_files(
+        days: &DayColumns<'a>,
+        ranges: &[ColumnRange],
+        files: &ComparedFiles<'_>,
+    ) -> Result<Vec<bool>> {
+        let (rule, mut is_same_day) = (Self::for_alternatives(days, Vec::new()), vec![None; files.keys.len()]);
+        for column in days.candidates.iter().filter(|column| find_range(ranges, column).is_some()) {
+            let overlaps = rule.compare_alternative(column, days.is_declared, ranges, files)?;
+            for (result, overlap) in is_same_day.iter_mut().zip(overlaps) {
+                *result = result.iter().copied().chain(overlap).min();
+            }
+        }
+        Ok(is_same_day.into_iter().map(|result| result.unwrap_or(days.has_calendar_directories)).collect())
+    }
+
     /// Returns the indices of those `files` that overlap `ranges`.
     fn compare_ranges(&self, ranges: &[ColumnRange], files: &ComparedFiles<'_>) -> Result<Vec<usize>> {
         let remove_disjoint_files = |indices: &mut Vec<usize>, column: &TableColumn| {

@@ -130,15 +130,24 @@ impl TableState {
         Ok(self.parts.iter().positions(|part| iterate_keys(&part.files).any(|key| keys.contains(key))).collect())
     }
 
-    /// Returns the keys of the base files that a promotion has retired in `later`.
-    pub(crate) fn list_later_promoted_keys(&self, later: &Self) -> Vec<String> {
+    /// Returns the base files that the user may delete or overwrite by mistake, since a restore has ended their promotion.
+    pub(crate) fn list_unpromoted_files(&self) -> Vec<&DataFile> {
+        let versions: HashSet<_> = self.unpromoted_files.iter().map(RememberedFile::get_version).collect();
+        self.iterate_listed_files().filter(|file| versions.contains(&file.get_version())).collect()
+    }
+
+    /// Marks the base files that a promotion has retired in `later`, and returns their keys. It also keeps the marks of `later`.
+    pub(crate) fn mark_unpromoted_files(&mut self, later: &Self) -> Vec<String> {
         // A part without columns only describes the files that a `DELETE` has retired.
         let parts = later.promoted_parts.iter().filter(|part| !part.columns.is_empty());
         let mut versions: HashSet<_> =
             parts.flat_map(|part| &part.sources).map(|indexed| indexed.file.get_version()).collect();
         later.iterate_listed_files().for_each(|file| _ = versions.remove(&file.get_version()));
         let files = self.iterate_listed_files().filter(|file| versions.contains(&file.get_version()));
-        files.map(|file| file.key.clone()).collect()
+        let files = files.map(|file| RememberedFile::new(&file.key, &file.etag, false)).collect_vec();
+        let keys = files.iter().map(|file| file.key.clone()).collect();
+        self.unpromoted_files.extend(files.into_iter().chain(later.unpromoted_files.iter().cloned()));
+        keys
     }
 
     /// `statistics` describes the scan list, with the columns of [`Self::list_promotion_columns`].

@@ -145,6 +145,13 @@ impl TableState {
             return Err(CatalogError::RetirementRemovesRows(overwritten_keys));
         } else if !may_remove_rows && (choices.missing_files.is_some() || !settings.drops_missing_files) {
             self.check_sources_exist(&kept_keys, &kept_objects)?;
+            let keys = self.list_unpromoted_files().into_iter().filter(|file| file.row_count > 0).map(|file| &file.key);
+            let is_lost =
+                |key: &&String| !kept_keys.contains(key.as_str()) || decisions.unconfirmed_keys.contains(key.as_str());
+            let lost_keys = keys.filter(is_lost).cloned().collect_vec();
+            if !lost_keys.is_empty() {
+                return Err(CatalogError::UnpromotedFilesLost(lost_keys));
+            }
         }
         let archived_objects = new_objects.iter().filter(|object| object.storage_class == StorageClass::Archived);
         let archived_files = archived_objects.map(|object| (object.key.as_str(), object.size));

@@ -11,8 +11,8 @@ use prost::Message;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    ColumnInterpretation, Part, PositionKeys, PromotedPart, RememberedFiles, TableOrder, TableState, index_by_key,
-    iterate_keys,
+    ColumnInterpretation, Part, PositionKeys, PromotedPart, RememberedFile, RememberedFiles, TableOrder, TableState,
+    index_by_key, iterate_keys,
 };
 use crate::tables::table_builder::{IndexSource, separate_layouts};
 use crate::versions::table_message::ColumnMessage;
@@ -31,6 +31,8 @@ pub(crate) struct StateMessage {
     remembered_files: Vec<RememberedFiles>,
     #[prost(message, repeated, tag = "4")]
     absent_columns: Vec<ColumnMessage>,
+    #[prost(message, repeated, tag = "5")]
+    unpromoted_files: Vec<RememberedFile>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -175,6 +177,7 @@ impl StateMessage {
         self.promoted_parts.append(&mut added.promoted_parts);
         self.remembered_files.append(&mut added.remembered_files);
         self.absent_columns.append(&mut added.absent_columns);
+        self.unpromoted_files.append(&mut added.unpromoted_files);
         Ok(())
     }
 
@@ -212,6 +215,7 @@ impl StateMessage {
             parts,
             promoted_parts,
             remembered_files: self.remembered_files,
+            unpromoted_files: self.unpromoted_files,
         })
     }
 }
@@ -249,6 +253,10 @@ impl TableState {
         let mut entries = vec![StateMessage { absent_columns, ..StateMessage::default() }];
         for group in &self.remembered_files {
             entries.push(StateMessage { remembered_files: vec![group.clone()], ..StateMessage::default() });
+        }
+        for file in self.list_unpromoted_files() {
+            let unpromoted_files = vec![RememberedFile::new(&file.key, &file.etag, false)];
+            entries.push(StateMessage { unpromoted_files, ..StateMessage::default() });
         }
         for PromotedPart { file_keys, position_key, sources, order, columns } in &self.promoted_parts {
             let part = PartMessage::new(sources, order, columns, &HashMap::new())?;
