@@ -12,5 +12,5 @@
 - Cost: a file that was cut to zero bytes is no longer detected without `trailer`, like one that was cut after any row.
 - Tests: `tests/csv/test_csv_patterns.py`. The case of `test_read_csv.py` that expected an error for zero bytes now has a blank line.
 
-**Left open** (the model that tested that repair, FXS4). If the only sampled file with values in a column is malformed, the column is `VARCHAR`, as is any that is empty in the sample. `max` then compares texts. The query was refused before.
-Sampling another file would make that rarer, but not impossible.
+The model that tested that repair found FXS4: if the only sampled file with values in a column was malformed, the column became `VARCHAR`, and `max` compared texts. Such a query fails again with that file's error.
+The test is `test_malformed_file_that_alone_has_values_in_a_column_does_not_make_it_text`.

@@ -114,6 +114,15 @@ def test_malformed_file_fails_only_the_queries_that_read_it(files, malformed_day
         assert process.returncode == 1 and f"day={malformed_day}/{name}" in process.stderr
 
 
+def test_malformed_file_that_alone_has_values_in_a_column_does_not_make_it_text(files):
+    sampled_days = [10 + index * 39 // 7 for index in range(8)]
+    for day in range(10, 50):
+        rows = "1,9\n2,10\n3" if day == 10 else "1,\n" if day in sampled_days else "1,9\n2,10\n"
+        files.put_text(f"day={day}/t.csv", "id,fee\n" + rows)
+    process = files.cloud.run_command("query", f"SELECT max(fee) FROM '{files.url}*/t.csv' WHERE day = 11", check=False)
+    assert process.returncode == 1 and "day=10/t.csv" in process.stderr
+
+
 def test_files_with_ambiguous_values_stay_in_the_sample(files):
     for day in range(10, 50):
         files.put_text(f"day={day}/t.csv", "id,d\n" + ("" if day == 10 else "1,9/1/2026\n2,10/1/2026\n"))

@@ -12,6 +12,7 @@ use coldq_aws::{ObjectLocation, ObjectStore, StorageClass};
 use coldq_catalog::{CatalogError, infer_partitions};
 use coldq_fragment::{Operator, Plan};
 use coldq_functions::row_order::VirtualColumn;
+use coldq_functions::types::VARCHAR;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Statistics, plan_err};
@@ -22,7 +23,7 @@ use itertools::Itertools;
 
 use crate::files::{CsvFile, fetch_chunks, list_files, refuse_archived_files};
 use crate::format::Format;
-use crate::inference::{Sample, check_structure, infer_format};
+use crate::inference::{Sample, check_structure, infer_format, list_filled_fields};
 use crate::partitions::{add_partition_columns, is_partition_filter, select_ranges};
 use crate::ranges::{FileRange, TextStatistics};
 use crate::text::{BLOCK_BYTES, TextReader, count_line_ends};
@@ -97,6 +98,15 @@ fn infer_sampled_format(options: &CsvOptions, samples: &[FileSample]) -> Result<
     )
 }
 
+/// Returns true if a column of `format` is text, and has no value in `samples`.
+fn has_empty_text_column(format: &Format, samples: &[FileSample]) -> Result<bool> {
+    let mut filled_indices = HashSet::new();
+    for FileSample { file, reader, .. } in samples {
+        filled_indices.extend(list_filled_fields(&format.layout, Sample::new(&file.location.to_string(), reader))?);
+    }
+    Ok(format.columns.iter().any(|column| column.data_type == VARCHAR && !filled_indices.contains(&column.field_index)))
+}
+
 fn compute_statistics(samples: &[FileSample]) -> TextStatistics {
     let (mut text_bytes, mut line_count, mut compressed_bytes, mut decompressed_bytes) = (1, 1, 1, 1);
     for FileSample { file, reader, stored_bytes } in samples {
@@ -166,6 +176,10 @@ impl CsvTable {
             bail!("{}", malformed_files[0].1);
         }
         let mut format = result?;
+        // The malformed file may have had the values that show the column's type.
+        if !malformed_files.is_empty() && has_empty_text_column(&format, &samples)? {
+            bail!("{}", malformed_files[0].1);
+        }
         rename_repeated_columns(&mut format);
         if !options.ignores_partitions {
             add_partition_columns(&mut format.columns, &files)?;

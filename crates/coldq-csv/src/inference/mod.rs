@@ -169,6 +169,16 @@ fn check_for_totals(rows: &Rows<'_>, texts: &[StringArray], values: &[ArrayRef])
     check_group_sums(values, &line_numbers)
 }
 
+/// Returns the indices of the fields that have a value in `sample`.
+pub(crate) fn list_filled_fields(layout: &Layout, sample: Sample<'_>) -> Result<Vec<usize>> {
+    let rows = sample.split_rows(layout)?;
+    let has_value = |&index: &usize| {
+        let texts = layout.collect_texts(rows.list_records().map(|record| record.get_field(index)));
+        texts.null_count() < texts.len()
+    };
+    Ok((0..layout.field_count).filter(has_value).collect())
+}
+
 /// `samples` is not empty.
 fn infer_columns(options: &CsvOptions, mut layout: Layout, samples: &[Sample<'_>]) -> Result<Format> {
     let sample_rows: Vec<_> = samples.iter().map(|sample| sample.split_rows(&layout)).try_collect()?;
