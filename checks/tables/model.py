@@ -493,13 +493,14 @@ def store_order(outcome: Outcome, order: Order, has_fault: bool) -> Outcome:
 
 
 def predict_promote(table: Table, listing: Listing, days: list[int] | None) -> set[Outcome]:
-    """Without `days`, it takes the parts with a missing or archived source, or else in a copy an overwritten one."""
+    """Without `days`, it takes missing and archived sources, and in a copy that lacks none the overwritten ones."""
     readable_keys = {file.key for file in listing.files - listing.archived_files}
     outcomes = set()
     if days is None:
         parts = {part for part in table.parts if {file.key for file in part.sources} - {None} - readable_keys}
-        if table.is_copied and not parts:
-            parts = {part for part in table.parts if select_listed_files(part.sources) - listing.files}
+        source_keys = {file.key for part in table.parts for file in part.sources} - {None}
+        if table.is_copied and source_keys <= {file.key for file in listing.files}:
+            parts |= {part for part in table.parts if select_listed_files(part.sources) - listing.files}
     else:
         parts = {part for part in table.parts if part.may_have_days(days)}
         unsorted_files = [file for file in table.list_scanned_user_files() if has_overlap(days, list_days([file]))]

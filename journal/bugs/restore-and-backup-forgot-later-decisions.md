@@ -52,3 +52,15 @@ A mark ends when its file is promoted again or leaves the table, and a further r
 | FXQ8 | A new catalog whose client is slow counts as a copy | The store's time is compared with the client's | Open, not tried. A tolerance would miss a quick restore |
 
 **Tests.** `tests/tables/test_restored_backups.py`, and the model in `checks/tables`. The open cases have expected failures in `tests/known_issues/test_table_upkeep_issues.py`.
+
+## Found by testing the marks
+
+The model that tested 80ed9b61 found three more ways to lose a promoted day.
+
+| ID | Symptom | Cause | State |
+|---|---|---|---|
+| FXT1 | In a backup, the prescribed `table promote` skipped the overwritten source that the refresh had named | Any unreadable source hid the overwritten ones, but an archived one fails no refresh | Fixed for archived sources: `test_promotion_in_a_backup_takes_an_overwritten_source_beside_an_archived_one`. Open beside a withdrawn day, since taking both brings FXQ2 back |
+| FXT2 | A refresh names only a missing day, and its `--missing-files drop` also replaces a marked, overwritten one | The first failed check hides the others | Open, and no fix was tried. One error that lists every file whose rows would go should remove both cases |
+| FXT3 | A restore of a removed table brought back a stored `drop` that an earlier restore had ended | The choice was taken only from a table of the latest version | Fixed: `test_restore_of_a_removed_table_brings_back_no_withdrawn_choice_to_drop` |
+
+The open cases have expected failures in `tests/known_issues/test_table_upkeep_issues.py`. That tester also noted that the operator of `checks/deliveries` answers the new refusal without checking that a restore has ended a promotion.

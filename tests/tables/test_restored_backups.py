@@ -1,23 +1,30 @@
 """A backup or a restored version lacks later promotions and corrections, so a refresh must not guess them."""
 
+import re
 import time
+from dataclasses import replace
 from datetime import date, datetime
 
 import pyarrow
 import pytest
 
 from harness.objects import copy_installation, delete_installation, get_root_key, list_paths, read_object, write_object
+from harness.proxy import forward_request, start_proxy
 from tests.support.optimized_tables import Table
 
 
-@pytest.fixture
-def table(cloud):
+def create_sorted_table(cloud):
     table = Table(cloud)
     for day in (1, 2, 3):
         table.put_file(f"day={day}/a.parquet", id=[day])
     table.add_files("--missing-files", "drop")
     table.optimize_files()
     return table
+
+
+@pytest.fixture
+def table(cloud):
+    return create_sorted_table(cloud)
 
 
 def promote_first_day(table):
@@ -262,3 +269,38 @@ def test_restore_that_ends_no_promotion_keeps_the_stored_choice(table):
     table.delete_file("day=3/a.parquet")
     table.refresh_files()
     assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2"]
+
+
+def test_promotion_in_a_backup_takes_an_overwritten_source_beside_an_archived_one(table):
+    def archive_second_day(request):
+        response = forward_request(request)
+        pattern = rb"(day(?:=|%3D)2(?:/|%2F)a\.parquet</Key>.*?<StorageClass>)\w*"
+        is_listing = "list-type" in request.target
+        return replace(response, body=re.sub(pattern, rb"\1GLACIER", response.body)) if is_listing else response
+
+    backup = copy_catalog(table)
+    table.put_file("day=1/a.parquet", id=[4])
+    with start_proxy(backup.cloud.variables["AWS_ENDPOINT_URL_S3"], archive_second_day) as proxy:
+        backup.cloud = replace(backup.cloud, variables={**backup.cloud.variables, "AWS_ENDPOINT_URL_S3": proxy.url})
+        backup.assert_refresh_fails("may have promoted these files")
+        assert "promoted 2 parts" in backup.promote_parts().stderr
+        backup.refresh_files(f"--accept={table.url}/day=1/a.parquet")
+        assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4"]
+
+
+def end_first_promotion(table):
+    """Returns the command that has restored the version before the promotion."""
+    sorted_number = table.cloud.run_query("FROM t").statistics["dataset_version"]
+    table.promote_parts("--partition", "day=1")
+    command = ["table", "restore", "t", "--dataset-version", sorted_number]
+    table.cloud.run_command(*command)
+    return command
+
+
+def test_restore_of_a_removed_table_brings_back_no_withdrawn_choice_to_drop(table):
+    restore_command = end_first_promotion(table)
+    table.cloud.run_command("table", "remove", "t")
+    table.cloud.run_command(*restore_command)
+    table.delete_file("day=1/a.parquet")
+    table.assert_refresh_fails("day=1/a.parquet")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3"]

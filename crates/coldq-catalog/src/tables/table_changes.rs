@@ -154,8 +154,9 @@ impl Catalog {
             let statistics = files.index_statistics();
             let mut part_indices = state.select_parts(selection, &objects, &statistics)?;
             // A refresh names the overwritten sources only once none is missing, so the user has not decided about them yet.
-            if takes_overwritten_sources && part_indices.is_empty() {
-                part_indices = state.find_overwritten_parts(&objects);
+            let mut sources = state.parts.iter().flat_map(|part| &part.sources);
+            if takes_overwritten_sources && sources.all(|indexed| objects.contains_key(&indexed.file.key)) {
+                part_indices = part_indices.into_iter().merge(state.find_overwritten_parts(&objects)).dedup().collect();
             }
             let related_keys = state.check_promotion(&record.url, &part_indices, &objects)?;
             self.check_unseen_files(record, &state, selection, &part_indices, &objects).await?;

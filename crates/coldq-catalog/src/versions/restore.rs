@@ -168,7 +168,11 @@ impl Catalog {
             self.load_version(Some(number)).await?;
         }
         let (mut table, restoration) = table?;
-        if base.find_table(name).is_some() && !self.drops_missing_files(&base, name).await? {
+        let keeps_missing_files = match base.find_table(name) {
+            Some(_) => !self.drops_missing_files(&base, name).await?,
+            None => last.is_some_and(|last| !last.settings.drops_missing_files),
+        };
+        if keeps_missing_files {
             // A choice that was withdrawn or is suspended must not let a later refresh remove rows.
             Arc::make_mut(&mut table).settings.drops_missing_files = false;
         }
