@@ -9,6 +9,7 @@ Each note records one design decision: the problem, the options that were tried,
 - [Tasks in waves](waves.md)
 - [Which queries start under overload](admission.md)
 - [What breaks at the limits](limits-on-240-machines.md)
+- [The checks after the bug round's last fixes](final-checks.md)
 - [Who answers for a task when processes disagree about waves](answering-for-tasks.md)
 - [Launch storms and the cost limit](launch-storms.md)
 - [Stragglers and lost workers](stragglers.md)
