@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import subprocess
 from pathlib import Path
 from typing import NoReturn
 
@@ -33,6 +32,7 @@ def require_packages(group_name: str) -> Path:
 
 def create_faketime_variables(clock_offset: str) -> dict[str, str]:
     """Returns the environment of a process whose wall clock is off by `clock_offset`, such as `-2d`."""
-    command = [require_program("faketime"), "-f", "+0", "printenv", "LD_PRELOAD"]
-    library = subprocess.check_output(command, text=True).strip()
-    return {"LD_PRELOAD": library, "FAKETIME": clock_offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    # The program itself fails if a killed process with the same ID has left its semaphore. The library does not.
+    root, name = Path(require_program("faketime")).resolve().parents[1], "faketime/libfaketime.so.1"
+    library, *_ = [*root.glob(f"lib/{name}"), *root.glob(f"lib/*/{name}")]
+    return {"LD_PRELOAD": str(library), "FAKETIME": clock_offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
