@@ -27,18 +27,12 @@ UNORDERED_SETTING = "SET preserve_insertion_order = false;"
 PIVOT = "PIVOT (SELECT i % 3 AS k, i FROM range(9) r(i)) ON k USING sum(i)"
 
 
-@pytest.fixture(scope="module")
-def small_workers(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("rerun_writes")
-    profile = write_profile(directory, memory_mb=256, temporary_disk_mb=64)
-    with start_cloud(directory / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
-        yield cloud
-
-
 @pytest.fixture
-def small_cloud(small_workers):
-    """Has its own catalog and history."""
-    return small_workers.with_catalog(uuid.uuid4().hex)
+def small_cloud(tmp_path):
+    """Each test stores hundreds of megabytes, which pytest deletes with `tmp_path`."""
+    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=64)
+    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
+        yield cloud
 
 
 @pytest.fixture

@@ -14,11 +14,11 @@ QUERY = f"SELECT 600 * i + j AS id, {DRAWS} FROM range({ROW_COUNT // 600}) a(i),
 CHECK_SQL = "SELECT count(*), count(*) FILTER (id <> rowid) FROM {}"
 
 
-@pytest.fixture(scope="module")
-def small_cloud(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("underestimated_writes")
-    profile = write_profile(directory, memory_mb=256, temporary_disk_mb=64)
-    with start_cloud(directory / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
+@pytest.fixture
+def small_cloud(tmp_path):
+    """Each write stores hundreds of megabytes, which pytest deletes with `tmp_path`."""
+    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=64)
+    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
         yield cloud
 
 
