@@ -45,8 +45,7 @@ def test_delta_log_is_listed_again_after_a_cleanup(cloud, tmp_path, cleanup_coun
         DeltaTable(lake.path).create_checkpoint()
         write_deltalake(lake.path, pa.table({"id": [0]}), mode="append")
         lake.upload_table()
-        for old_version in range(version + 1):
-            delete_files(lake, f"_delta_log/{old_version:020}.*")
+        delete_files(lake, *(f"_delta_log/{old_version:020}.*" for old_version in range(version + 1)))
 
     if cleanup_count < MAX_LISTING_COUNT:
         assert count_rows_during_cleanup(lake, replace_commits, cleanup_count) == 2 + 2 * cleanup_count

@@ -20,8 +20,9 @@ def get_local_path(url):
     return Path(url.removeprefix("file://"))
 
 
-def delete_files(lake, pattern):
-    for path in list(lake.path.glob(pattern)):
+def delete_files(lake, *patterns):
+    client = lake.cloud.create_client()
+    for path in [path for pattern in patterns for path in lake.path.glob(pattern)]:
         key = f"{lake.prefix}/{path.relative_to(lake.path)}"
-        lake.cloud.create_client().delete_object(Bucket=lake.cloud.bucket, Key=key)
+        client.delete_object(Bucket=lake.cloud.bucket, Key=key)
         path.unlink()
