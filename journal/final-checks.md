@@ -38,7 +38,9 @@ Look-ups in arrival order cost **8%** more dollars, with disjoint ranges. An ear
 | Sorted: seconds, geometric mean | 1.84, 1.66, 1.73 | 1.18, 1.12, 1.16 | 0.67 |
 | CPU s | 184, 159, 154 | 75, 70, 72 | 0.45 |
 
-`block_trades` in arrival order took **1.87** times as long as in the baseline, and `symbol_trades` 1.19 times. The causes were not looked for.
+`block_trades` in arrival order took **1.87** times as long as in the baseline, and `symbol_trades` 1.19 times. The second was not examined.
+On four days of 19 million quotes, the planner expects 116 MB to pass `size >= 10000` in `block_trades`, and 0.3 MB do. So it samples the sort keys in a second scan, and runs three stages.
+That was left, because changed estimates [caused quadratic plans](bugs/estimates-chose-quadratic-joins.md) before, and an underestimated sort must run again.
 
 ## What the round showed
 

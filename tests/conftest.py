@@ -1,6 +1,9 @@
 """Fixtures of the end-to-end tests. Each pytest process starts its own cloud, which its tests share."""
 
 import os
+import shutil
+import tempfile
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -23,6 +26,15 @@ TICK_ARGUMENTS += ["--rows-per-file", 40_000, "--rows-per-row-group", 5_000]
 def pytest_xdist_auto_num_workers():
     """Each pytest process runs a cloud and its workers, which need several cores."""
     return max(2, len(os.sched_getaffinity(0)) // 4)
+
+
+@pytest.fixture(scope="module")
+def create_module_directory(request, tmp_path_factory):
+    """Like `tmp_path_factory.mktemp`, but the directories are deleted after the module, unless a test has failed."""
+    path = tmp_path_factory.mktemp(request.path.stem)
+    yield lambda name: Path(tempfile.mkdtemp(prefix=name, dir=path))
+    if not request.session.testsfailed:
+        shutil.rmtree(path)
 
 
 @pytest.fixture(scope="session")

@@ -160,8 +160,8 @@ def test_left_row_that_fails_the_condition_does_not_match_a_null_value(cloud):
 
 
 @pytest.fixture(scope="module")
-def small_cloud(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("cloud")
+def small_cloud(create_module_directory):
+    directory = create_module_directory("cloud")
     with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
         yield cloud
 

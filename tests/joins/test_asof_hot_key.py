@@ -37,8 +37,8 @@ def table_directory(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def events(tmp_path_factory, table_directory):
-    directory = tmp_path_factory.mktemp("cloud")
+def events(create_module_directory, table_directory):
+    directory = create_module_directory("cloud")
     with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
         yield load_dataset(cloud, {"events": table_directory})
         assert cloud.get_status()["limit_kill_count"] == 0

@@ -7,8 +7,8 @@ from harness.launcher import write_profile
 
 
 @pytest.fixture(scope="module")
-def small_cloud(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("cloud")
+def small_cloud(create_module_directory):
+    directory = create_module_directory("cloud")
     profile = write_profile(directory, memory_mb=256)
     with start_cloud(directory / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
         yield cloud

@@ -111,8 +111,8 @@ QUERIES = {
 
 
 @pytest.fixture(scope="module")
-def events(tmp_path_factory):
-    directory, table_directory = tmp_path_factory.mktemp("cloud"), tmp_path_factory.mktemp("events")
+def events(create_module_directory):
+    directory, table_directory = create_module_directory("cloud"), create_module_directory("events")
     with duckdb.connect(config={"threads": 2}) as connection:
         rows = connection.sql(EVENTS_SQL)
         rows.write_parquet(str(table_directory / "events.parquet"), compression="zstd", row_group_size=100_000)

@@ -22,8 +22,8 @@ OVERSIZED_STATEMENTS = {
 
 
 @pytest.fixture(scope="module")
-def module_cloud(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("cloud")
+def module_cloud(create_module_directory):
+    directory = create_module_directory("cloud")
     with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
         yield cloud
 

@@ -47,8 +47,8 @@ def test_offsets_past_nulls_span_several_batches_of_a_large_partition(tmp_path):
 
 
 @pytest.fixture(scope="module")
-def events_on_small_disks(tmp_path_factory):
-    directory, table_directory = tmp_path_factory.mktemp("cloud"), tmp_path_factory.mktemp("events")
+def events_on_small_disks(create_module_directory):
+    directory, table_directory = create_module_directory("cloud"), create_module_directory("events")
     rows = "SELECT i AS id, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload FROM range(4000000) r(i)"
     duckdb.execute(f"COPY ({rows}) TO '{table_directory}/0.parquet' (ROW_GROUP_SIZE 100000)")
     profile = write_profile(directory, memory_mb=256, temporary_disk_mb=100)

@@ -19,9 +19,9 @@ WRITER_OPTIONS = {
 
 
 @pytest.fixture(scope="module")
-def small_cloud(tmp_path_factory):
+def small_cloud(create_module_directory):
     """Its workers have 256 MB of memory."""
-    directory = tmp_path_factory.mktemp("cloud")
+    directory = create_module_directory("cloud")
     with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
         yield cloud
 

@@ -28,8 +28,8 @@ SORTED_FRAMES = {
 
 
 @pytest.fixture(scope="module")
-def small_workers(tmp_path_factory):
-    directory, table_directory = tmp_path_factory.mktemp("cloud"), tmp_path_factory.mktemp("book")
+def small_workers(create_module_directory):
+    directory, table_directory = create_module_directory("cloud"), create_module_directory("book")
     duckdb.execute(f"COPY ({BOOK_SQL}) TO '{table_directory}/0.parquet' (ROW_GROUP_SIZE 10000, COMPRESSION zstd)")
     with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
         yield load_dataset(cloud, {"book": table_directory})

@@ -27,8 +27,8 @@ MONTH_FRAMES = {
 
 
 @pytest.fixture(scope="module")
-def small_workers(tmp_path_factory):
-    directory, table_directory = tmp_path_factory.mktemp("cloud"), tmp_path_factory.mktemp("ticks")
+def small_workers(create_module_directory):
+    directory, table_directory = create_module_directory("cloud"), create_module_directory("ticks")
     duckdb.sql(TICKS_SQL).write_parquet(str(table_directory / "0.parquet"))
     with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
         yield load_dataset(cloud, {"ticks": table_directory})

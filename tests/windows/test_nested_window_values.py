@@ -22,8 +22,8 @@ CALLS = {
 
 
 @pytest.fixture(scope="module")
-def small_workers(tmp_path_factory):
-    directory, table_directory = tmp_path_factory.mktemp("cloud"), tmp_path_factory.mktemp("events")
+def small_workers(create_module_directory):
+    directory, table_directory = create_module_directory("cloud"), create_module_directory("events")
     duckdb.execute(f"COPY ({ROWS}) TO '{table_directory}/0.parquet' (ROW_GROUP_SIZE 10000, COMPRESSION zstd)")
     with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
         yield load_dataset(cloud, {"events": table_directory})
