@@ -9,5 +9,6 @@
 - Rejected without a trial: making such a column `UuidOrText`. `CREATE TABLE AS` from a temporary table would then store text where it stores UUIDs now.
 - Cost: the result's Parquet files then have text for all UUID columns, as in 75d8752. A materialized view or a recursive query can lose the mark, and then still changes the type at the first other text.
 - Not changed: pandas cannot read a list of UUIDs from a Parquet output either. It fails likewise on DuckDB's file, and text would lose the type for all other readers.
-- Open (FXN6): `--output x.parquet` still refuses other text in such a column. Writing text would change the type for queries whose text is all UUIDs. `tests/known_issues/test_uuid_output_issues.py` shows it.
+- FXN6, found by the model that tested this fix: `--output x.parquet` still refused other text in such a column. Always writing text would change the type for queries whose text is all UUIDs, such as `coalesce(id, '00000000-...')`.
+  So the output first reads the result, up to the first other text of each marked column, and writes text only for those columns. A marked result is thus downloaded up to twice. A column that has lost its mark is still refused.
 - Tests: the last ones of `tests/client/test_substituted_outputs.py`.

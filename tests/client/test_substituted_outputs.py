@@ -1,5 +1,6 @@
 """UUIDs and zoned times in Arrow files, partition directories and hashes."""
 
+import hashlib
 import uuid
 
 import duckdb
@@ -75,6 +76,17 @@ def test_files_of_one_result_have_the_same_column_types(uuid_cloud, tmp_path, sq
     uuid_cloud.run_command("result", query_id, "--output", tmp_path / "rows.arrow")
     assert sum(table.num_rows for table in tables) == len(pandas.read_feather(tmp_path / "rows.arrow")) == ROW_COUNT
     assert {str(table["label"].type).removesuffix("_view") for table in tables} == {expected_type}
+
+
+def test_parquet_output_has_text_only_for_uuids_that_are_merged_with_other_text(uuid_cloud, tmp_path):
+    sql = f"""SELECT id, coalesce(id, note) AS label, [coalesce(id, note)] AS labels,
+        coalesce(id, '{FIRST}') AS filled FROM t ORDER BY i"""
+    uuid_cloud.run_command("query", sql, "--output", tmp_path / "rows.parquet")
+    rows = duckdb.sql(f"FROM '{tmp_path}/rows.parquet'").fetchall()
+    first_id = uuid.UUID(hashlib.md5(b"0").hexdigest())
+    assert len(rows) == ROW_COUNT
+    assert rows[0] == (first_id, str(first_id), [str(first_id)], first_id)
+    assert rows[-1] == (None, "unknown", ["unknown"], uuid.UUID(FIRST))
 
 
 def test_pandas_reads_an_arrow_file_with_nested_uuids(uuid_cloud, tmp_path):

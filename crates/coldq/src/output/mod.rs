@@ -13,12 +13,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::writer::FileWriter;
 use atomic_write_file::AtomicWriteFile;
 use clap::{Args, ValueEnum};
 use coldq_client::QueryResult;
-use coldq_encoding::{ResultFileJoiner, ResultParquetWriter, get_substituted_types};
+use coldq_encoding::{
+    ExchangeError, FileSchema, ResultFileJoiner, ResultParquetWriter, SubstitutedType, attach_substituted_types,
+    get_substituted_types, has_unchecked_uuids,
+};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
@@ -90,7 +93,10 @@ impl OutputArgs {
     }
 
     pub async fn write_result(&self, result: &QueryResult) -> Result<()> {
-        let (schema, batches) = result.read_batches()?;
+        let (mut schema, batches) = result.read_batches()?;
+        if self.choose_format()? == OutputFormat::Parquet {
+            schema = resolve_unchecked_uuids(result).await?;
+        }
         let has_large_files = result.count_rows() >= MIN_COPIED_FILE_ROW_COUNT * result.count_files() as u64;
         if self.choose_format()? == OutputFormat::Parquet && has_large_files && !has_substituted_type(&schema) {
             return write_output(self.output.as_deref(), async |sink| {
@@ -159,6 +165,26 @@ impl OutputArgs {
 /// Returns true if `schema` has a UUID or a zoned time, which the files of one result may store in different types.
 fn has_substituted_type(schema: &SchemaRef) -> bool {
     schema.fields().iter().any(|field| !get_substituted_types(field).is_empty())
+}
+
+/// Returns the schema of `result`, in which a column's UUIDs are text if it also has other text. A Parquet file's types
+/// precede its rows, so a result in which UUIDs were merged with text is read once more.
+async fn resolve_unchecked_uuids(result: &QueryResult) -> Result<SchemaRef> {
+    let (schema, mut batches) = result.read_batches()?;
+    let (mut fields, file_schema) = (schema.fields().to_vec(), FileSchema::new(&schema, &[])?);
+    while fields.iter().any(|field| has_unchecked_uuids(field))
+        && let Some(batch) = batches.try_next().await?
+    {
+        for (index, field) in fields.iter_mut().enumerate().filter(|(_, field)| has_unchecked_uuids(field)) {
+            if let Err(ExchangeError::InvalidUuid { .. }) = file_schema.convert_column(batch.column(index), index) {
+                let allow_text =
+                    |leaf: SubstitutedType| if leaf.is_uuid() { SubstitutedType::UuidOrText } else { leaf };
+                let types: Vec<_> = get_substituted_types(field).into_iter().map(|leaf| leaf.map(allow_text)).collect();
+                *field = Arc::new(attach_substituted_types(Field::clone(field), &types));
+            }
+        }
+    }
+    Ok(Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone())))
 }
 
 /// Returns a file that has no name until its commit, so that a killed process leaves nothing. A symbolic link keeps
