@@ -36,3 +36,15 @@ The cost is a dependence on that class, which pandas passes to a `method` functi
 | Replace the function in its two callers | **Chosen.** Values without nanoseconds still take Ibis's path |
 
 The old refusal stays for a plain `datetime`, since it may have been cut before the backend was loaded.
+
+## Literals that are built before connecting
+
+The backend cannot fix these. With Ibis 12.0.0, in a process that has not connected:
+
+- **The digits are gone.** The literals of `14:30:00.000000500` and of `14:30:00` are equal, and so are their pickled bytes, whether they come from a `pandas.Timestamp` or from a text.
+  So are those of `Decimal(1)` and of 1 + 1e-41. A literal holds only its value and its type. The backend must therefore treat both alike: a refusal of the cut one refuses every timestamp, and the number 1.
+- **No code of coldq runs earlier.** While Ibis was imported and built these literals and a filter, it read no entry point and tried to import no module of coldq.
+
+That leaves a `.pth` file, which runs at the start of every Python process of the environment. A trial that installed the backend's two replacements that way kept the nanoseconds.
+It also changed programs that never use coldq: on Ibis's SQLite backend, the comparison of those two timestamps changed from true to false. And it added 1.4 CPU seconds to the start, in one run;
+a lazy import hook would avoid that, but not the changed answers. It was rejected. For a `pandas.Timestamp`, pandas warns that it discards the nanoseconds.

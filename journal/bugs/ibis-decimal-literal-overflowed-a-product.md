@@ -10,4 +10,4 @@
 - Ibis rounds to 38 significant digits while it builds the expression, so the backend could not tell `Decimal(0.1)` from an exact literal. Refusing all literals of 38 digits would refuse exact ones, and miss those that round to a trailing zero.
   The backend now wraps Ibis's `normalize_decimal`, and returns a rounded value as a subclass of `Decimal`, which only its own compiler refuses. The test is `test_decimal_literal_that_no_type_holds_is_refused`.
   The script expects a row for `price > Decimal(0.1)`, which no decimal type can compare exactly, and so still fails for that case.
-- Open: a literal that is built before the backend is loaded is rounded already, just as it [loses its nanoseconds](../exact-connectors.md). Only a hook in the start of every Python process could run earlier.
+- Open: a literal that is built before the backend is loaded is rounded already, just as it [loses its nanoseconds](../exact-connectors.md#literals-that-are-built-before-connecting). That note shows that the backend cannot fix it, and why a hook at the start of Python was rejected.
