@@ -12,8 +12,7 @@
 - The repair compared the conversions by their index and their number, and a further tester broke both. FXS1: in `loaded_at BETWEEN DATE '2026-01-05' AND $1`, the parameter's nanoseconds made the *date* UTC, so a `DELETE` removed other rows.
   FXS2: two such changes cancelled in the count. Conversions are now matched by their source expression, and forced in both directions. Those that only one binding has depend on a parameter.
   If those read both UTC and local time, the statement is refused (FXS3, as in `ts < $1 AND loaded_at < $1`): DuckDB takes one value for two instants there.
-- Open (FXN4): a stored value's later zone depends on its unit, and a selected `coalesce` with the year 9999 fails. A stored `TIMESTAMP` would lose nanoseconds, and a `TIMESTAMP_NS` is local time in DuckDB.
-  The expected failures are in `tests/known_issues/test_parameter_issues.py`.
+- FXN4: a stored value's later zone depended on its unit. A [variable or a temporary table is fixed](stored-naive-timestamp-lost-its-zone.md), and that note has what is open.
 - Rejected without a trial: a mark on the literal, which constant folding, subqueries and lists lose. Local time for all units, which contradicts DuckDB and 75d8752 for ordinary values.
   Refusing all values with nanoseconds outside UTC, which includes nearly every time of a tick.
 - Cost: outside UTC, such a statement is bound twice. A value with nanoseconds is UTC beside a `TIMESTAMPTZ_NS`, where 75d8752 read local time. A `TIMESTAMP_NS` result still cannot hold a year above 2262.

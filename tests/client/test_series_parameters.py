@@ -131,3 +131,66 @@ def test_type_of_a_stored_timestamp_does_not_depend_on_its_last_digits(connectio
 def test_nanosecond_parameter_is_accepted_beside_a_date_filter(connection):
     sql = "SELECT count(*) FROM samples WHERE ts >= DATE '2026-01-05' AND ts::TIMESTAMPTZ < $1"
     assert connection.sql(sql, [NAIVE_TIME + pandas.Timedelta(1)], time_zone="America/New_York").to_rows() == [(1,)]
+
+
+STORED_FORMS = {
+    "variable": (["SET VARIABLE p = $1"], "(SELECT getvariable('p') AS as_of)"),
+    "list_variable": (["SET VARIABLE p = [$1]"], "(SELECT getvariable('p')[1] AS as_of)"),
+    "table": (["CREATE OR REPLACE TEMP TABLE p AS SELECT 1 AS id, $1 AS as_of"], "p"),
+    "struct_table": (["CREATE OR REPLACE TEMP TABLE p AS SELECT {'a': $1} AS pair"], "(SELECT pair.a AS as_of FROM p)"),
+    "copies": (
+        [
+            "CREATE OR REPLACE TEMP TABLE p AS SELECT $1 AS as_of",
+            "SET VARIABLE p = (SELECT max(as_of) FROM p)",
+            "CREATE OR REPLACE TEMP TABLE q AS SELECT getvariable('p') + INTERVAL 1 HOUR AS as_of",
+        ],
+        "q",
+    ),
+}
+STORED_CONDITIONS = [
+    "ts < as_of",
+    "loaded_at < as_of",
+    "ts >= DATE '2026-01-05' AND loaded_at < as_of",
+    "loaded_at BETWEEN DATE '2026-01-05' AND as_of",
+    "ts >= loaded_at::DATE + INTERVAL 8 HOUR AND loaded_at > loaded_at::DATE + INTERVAL 2 HOUR AND ts < as_of",
+]
+
+
+@pytest.mark.parametrize("storing_zone", ["UTC", "America/New_York"])
+@pytest.mark.parametrize("name", STORED_FORMS)
+def test_zone_of_a_stored_naive_timestamp_depends_on_neither_its_unit_nor_its_digits(connection, name, storing_zone):
+    (statements, source), reference = STORED_FORMS[name], duckdb.connect()
+    reference.execute("SET TimeZone = 'America/New_York'")
+    for time in [NAIVE_TIME.as_unit("us"), NAIVE_TIME.as_unit("ns"), NAIVE_TIME + pandas.Timedelta(1)]:
+        for sql in statements:
+            reference.execute(sql, [NAIVE_TIME] if "$1" in sql else [])
+            connection.sql(sql, [time] if "$1" in sql else [], time_zone=storing_zone)
+        for condition in STORED_CONDITIONS:
+            sql = f"SELECT count(*) FROM ({ZONED_ROWS_SQL}), {source} WHERE {condition}"
+            assert connection.sql(sql, time_zone="America/New_York").to_rows() == reference.execute(sql).fetchall(), sql
+        sql = f"SELECT epoch_ns(as_of::TIMESTAMPTZ_NS) FROM {source}"
+        [(expected,)] = reference.execute(sql).fetchall()
+        assert connection.sql(sql, time_zone="America/New_York").to_rows() == [(expected + time.nanosecond,)]
+
+
+def test_stored_cast_to_nanoseconds_is_local_time_beside_a_stored_parameter(connection):
+    sql = "CREATE OR REPLACE TEMP TABLE p AS SELECT $1 AS plain, $1::TIMESTAMP_NS AS wide"
+    connection.sql(sql, [NAIVE_TIME.as_unit("ns")])
+    sql = "SELECT epoch_ns(plain::TIMESTAMPTZ_NS), epoch_ns(wide::TIMESTAMPTZ_NS) FROM p"
+    expected_row = (NAIVE_TIME.value, NAIVE_TIME.tz_localize("America/New_York").value)
+    assert connection.sql(sql, time_zone="America/New_York").to_rows() == [expected_row]
+
+
+def test_stored_parameter_in_a_subquery_is_accepted_beside_both_kinds_of_date_bounds(connection):
+    connection.sql("CREATE OR REPLACE TEMP TABLE p AS SELECT $1 AS as_of", [NAIVE_TIME.as_unit("ns")])
+    sql = f"""SELECT count(*) FROM (SELECT day IN (FROM p) FROM (VALUES (TIMESTAMP '2026-01-05')) v(day)),
+        (SELECT *, DATE '2026-01-05' + 0 * hour(loaded_at)::INT AS day FROM ({ZONED_ROWS_SQL}))
+        WHERE ts > day AND loaded_at < day"""
+    assert connection.sql(sql, time_zone="America/New_York").to_rows() == [(30,)]
+
+
+def test_variable_that_is_read_with_and_without_a_cast_to_nanoseconds_is_refused(coldq, connection):
+    connection.sql("SET VARIABLE p = $1", [NAIVE_TIME.as_unit("ns")])
+    sql = "SELECT getvariable('p')::TIMESTAMPTZ_NS, getvariable('p')::TIMESTAMP_NS::TIMESTAMPTZ_NS"
+    with pytest.raises(coldq.Error, match="give it a time zone"):
+        connection.sql(sql, time_zone="America/New_York")

@@ -40,12 +40,12 @@ for unit in ["us", "ns"]:
 @pytest.mark.parametrize(
     "sql",
     [
-        "CREATE TEMP TABLE t AS SELECT $1 AS ts; SELECT epoch_ns(ts::TIMESTAMPTZ_NS) FROM t",
+        "CREATE OR REPLACE TABLE t AS SELECT $1 AS ts; SELECT epoch_ns(ts::TIMESTAMPTZ_NS) FROM t",
         "SELECT coalesce(valid_to, $1) FROM (VALUES (TIMESTAMP '9999-12-31')) t(valid_to)",
     ],
 )
 def test_selected_naive_timestamp_does_not_depend_on_its_unit(cloud, package_path, sql):  # noqa: F811
-    microsecond_rows, nanosecond_rows = run_for_each_unit(cloud, package_path, sql)
+    microsecond_rows, nanosecond_rows = run_for_each_unit(cloud.with_catalog("units"), package_path, sql)
     assert microsecond_rows.startswith("[(")
     if microsecond_rows != nanosecond_rows:
         pytest.fail(nanosecond_rows)

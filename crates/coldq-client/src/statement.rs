@@ -125,6 +125,8 @@ pub struct PreparedStatement {
     is_for_pivot: bool,
     /// The time zone after any leading `SET TimeZone`.
     pub time_zone: String,
+    /// See [`coldq_sql::PlannedQuery::narrow_types`].
+    pub(crate) narrow_types: Option<Vec<DataType>>,
     pub(crate) deadline: Deadline,
     pub(crate) connection: Connection,
     plan: DistributedPlan,
@@ -229,6 +231,7 @@ impl Connection {
                 input,
                 is_for_pivot,
                 time_zone: query.time_zone,
+                narrow_types: query.narrow_types,
                 deadline,
                 connection: self,
                 plan,

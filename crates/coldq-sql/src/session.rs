@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
@@ -21,6 +22,8 @@ pub struct SessionDefinitions {
     pub relations: BTreeMap<String, String>,
     /// The tables in the client's memory, which `relations` hide.
     pub local_table_names: BTreeSet<String>,
+    /// The [`crate::PlannedQuery::narrow_types`] of each variable's parameter and each temporary table's result, by name.
+    pub narrow_types: BTreeMap<String, Vec<DataType>>,
 }
 
 impl SessionDefinitions {

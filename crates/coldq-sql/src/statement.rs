@@ -152,6 +152,8 @@ pub struct PlannedQuery {
     pub column_names: Vec<String>,
     /// The time zone to pass to [`coldq_functions::create_task_context`].
     pub time_zone: String,
+    /// The result's types if naive timestamp parameters had microseconds, unless they are the same.
+    pub narrow_types: Option<Vec<DataType>>,
 }
 
 /// Parses and binds `sql`: one query, `EXPLAIN`, `DESCRIBE` or `SHOW TABLES`, after any definitions.
@@ -182,7 +184,7 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
         }
         other => (other, None),
     };
-    let BoundQuery { plan, column_names, is_for_pivot_values } =
+    let (BoundQuery { plan, column_names, is_for_pivot_values }, narrow_types) =
         bind_naive_timestamps(options, time_zone, |options, zone_choices| {
             AddedTimes::bind_until_settled(|added_times| {
                 zone_choices.clear_choices();
@@ -192,7 +194,7 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
                 bind_statement(&statement, Binder::new(&resolver, tables, options, &definitions))
             })
         })?;
-    let query = PlannedQuery { plan, column_names, time_zone: time_zone.to_owned() };
+    let query = PlannedQuery { plan, column_names, time_zone: time_zone.to_owned(), narrow_types };
     Ok(match explain_analyze {
         Some(is_analyze) => PlannedStatement::Explain { query, is_analyze },
         None if is_for_pivot_values => PlannedStatement::PivotValues(query),

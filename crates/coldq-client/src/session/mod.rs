@@ -131,6 +131,8 @@ impl StatementContext<'_> {
             let query = format!("SELECT v, typeof(v) = typeof(NULL) FROM (SELECT ({}\n) AS v)", variable.sql);
             let statement = self.prepare_definition(&query, &self.options.clone()).await?;
             inputs = Some(statement.get_snapshot().clone());
+            let mut statement = statement.resolve_pivots(self.watcher).await?;
+            let narrow_types = statement.narrow_types.take();
             let result = statement.run_query(self.watcher).await?;
             if result.count_rows() > 1 {
                 let message =
@@ -159,6 +161,8 @@ impl StatementContext<'_> {
             } else {
                 format!("${name}")
             };
+            variable.narrow_types =
+                narrow_types.filter(|_| value != ScalarValue::Null).map(|types| (name.clone(), types));
             variable.parameter = Some((name, value));
         }
         variable.sql = format!("SET VARIABLE {} = {}", quote_name(&variable.name), variable.sql);
@@ -579,7 +583,10 @@ impl Session {
             options.sql.keeps_untyped_nulls = true;
             let statement = context.prepare_definition(&definition.sql, &options).await?;
             let inputs = statement.get_snapshot().clone();
+            let mut statement = statement.resolve_pivots(context.watcher).await?;
+            let narrow_types = statement.narrow_types.take();
             let result = statement.run_stored_query(context.watcher, &mut Vec::new()).await?;
+            definition.narrow_types = narrow_types.map(|types| (result.get_table_name(), types));
             definition.sql = format!("CREATE TEMP TABLE {} AS FROM {}", quote_name(&name), result.get_table_name());
             context.record_definition_reads(&definition.sql, &inputs);
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));

@@ -124,6 +124,8 @@ impl TemporaryDefinitions {
             let entry = if *kind == ObjectKind::Macro { replace_macro(statements.get(&key), sql) } else { sql.clone() };
             statements.insert(key, entry);
         }
+        session.narrow_types =
+            self.definitions.iter().filter_map(|definition| definition.narrow_types.clone()).collect();
         let local_tables = self.passed_tables.iter().chain(&self.registered_tables);
         session.local_table_names = local_tables.map(|table| table.name.to_ascii_lowercase()).collect();
         session

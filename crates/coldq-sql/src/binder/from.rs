@@ -221,6 +221,7 @@ impl Binder<'_> {
             && self.options.shared.tables.get(table_name).is_some_and(|shared| Arc::ptr_eq(shared, provider));
         let original_schema = self.options.original_schemas.get(table_name).filter(|_| !is_hidden);
         let mut original_fields = original_schema.into_iter().flat_map(|schema| schema.fields());
+        let mut narrow_types = self.options.session.narrow_types.get(table_name).into_iter().flatten();
         for (column, field) in plan::list_columns(&scan).into_iter().zip(scan.schema().fields()) {
             if let Some(virtual_column) = VirtualColumn::from_field_name(field.name()) {
                 let value = Typed::new(column, virtual_column.get_data_type());
@@ -245,13 +246,32 @@ impl Binder<'_> {
                 value = Typed::create_null(&DataType::Null)?;
             }
             let name = VirtualColumn::unescape_stored_name(field.name());
-            let value = self.define_column(&value, name, &mut definitions);
+            let value = match narrow_types.next().filter(|narrow_type| **narrow_type != value.data_type) {
+                Some(narrow_type) => self.define_narrowed_column(&value, narrow_type, name, &mut definitions)?,
+                None => self.define_column(&value, name, &mut definitions),
+            };
             columns.push(ScopeColumn { table_name: Some(table_name.to_owned()), ..ScopeColumn::new(name, value) });
         }
         if let Some(first) = columns.first_mut() {
             first.virtual_columns = virtual_columns;
         }
         Ok(Relation { plan: plan::extend(scan, definitions)?, columns, order })
+    }
+
+    /// Like `define_column`, for a column of a temporary table that holds a naive timestamp parameter. Every binding
+    /// creates exactly one name, because conversions are matched by the names of their columns.
+    fn define_narrowed_column(
+        &mut self,
+        value: &Typed,
+        narrow_type: &DataType,
+        name: &str,
+        definitions: &mut Vec<Expr>,
+    ) -> Result<Typed> {
+        let is_narrowed = self.resolver.zone_choices.narrows_stored_values;
+        let value = if is_narrowed { self.resolver.cast(value, narrow_type)? } else { value.clone() };
+        let column = self.create_column(name);
+        definitions.push(value.expr.alias(&column.name));
+        Ok(Typed::from_column(column, value.data_type))
     }
 
     /// Adds the rows of `function` to each row of `input`, whose columns its arguments may read.

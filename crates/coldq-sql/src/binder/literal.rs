@@ -44,6 +44,12 @@ impl Scope<'_, '_> {
         if let Some(mask) = uuid_mask {
             value = Typed::call_unevaluated("mark_uuids", [value.clone(), Typed::from_text(mask)], value.data_type)?;
         }
+        if self.resolver.zone_choices.narrows_stored_values
+            && let Some(narrow_types) =
+                self.binder.options.session.narrow_types.get(placeholder.trim_start_matches('$'))
+        {
+            return self.resolver.cast(&value, &narrow_types[0]);
+        }
         Ok(Typed { is_adaptable: is_text, ..value })
     }
 

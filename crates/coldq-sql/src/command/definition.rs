@@ -1,5 +1,6 @@
 //! What `CREATE` and `SET VARIABLE` define.
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
@@ -53,6 +54,8 @@ pub struct Definition {
     pub sql: String,
     /// The name and value of the parameter that holds an evaluated variable.
     pub parameter: Option<(String, ScalarValue)>,
+    /// The entry of an evaluated table or variable in [`crate::SessionDefinitions::narrow_types`].
+    pub narrow_types: Option<(String, Vec<DataType>)>,
     /// Set for a materialized view, whose `sql` is that of a plain one.
     pub partition_column: Option<String>,
 }

@@ -100,6 +100,7 @@ impl Command {
                 is_temporary: Some(true),
                 sql: parser.get_remaining_text(),
                 parameter: None,
+                narrow_types: None,
                 partition_column: None,
             }))
         } else if ["set", "install", "load"].iter().any(|word| parser.accept_words(word)) {
@@ -352,7 +353,17 @@ impl CommandParser<'_> {
             ObjectKind::Table => return Err(self.create_error("a list of columns, or `AS` and a query")),
             _ => format!("CREATE TEMP {kind} {} {}", quote_name(&name), self.get_remaining_text().trim_end()),
         };
-        Ok(Definition { kind, name, attached_key, on_conflict, is_temporary, sql, parameter: None, partition_column })
+        Ok(Definition {
+            kind,
+            name,
+            attached_key,
+            on_conflict,
+            is_temporary,
+            sql,
+            parameter: None,
+            narrow_types: None,
+            partition_column,
+        })
     }
 
     /// Returns the text of a column's type. The SQL front end checks it.
