@@ -17,7 +17,7 @@ Test files are strict expected failures in `tests/known_issues/`; "simulation" i
 | K46, K47, K49, K50, K75, K76 | The cost limit's bounds are missed; extra watchdogs; a late scratch object | [Narrowed](cost-limit-missed-its-bounds.md), and [partly open](../limits-without-a-fix.md#workers-that-only-their-caller-can-see-k46-to-k48-k75-k76) | Simulation |
 | K52 | JDBC cannot cancel a write | [Open](../jdbc-without-the-driver.md) | None: the driver has never been run |
 | K53 | A `LIMIT` with a filter is refused for the cost of a whole scan | [Fixed up to 10,000 rows](small-limit-was-refused-for-a-whole-scan.md). The estimate is open. The filter may keep only the last rows | `test_estimate_issues.py` |
-| K56, K57 | Rare SQL forms are refused | Open; no fix was tried | `test_sql_issues.py`, `test_join_issues.py` |
+| K56, K57 | Rare SQL forms are refused | Open; no fix was tried. `docs/sql.md` lists those of K56 as refused. K57 needs a plan that [tells `NULL::TIME` from a NULL that took its type](zoned-time-in-other-session-zone.md) | `test_sql_issues.py`, `test_join_issues.py` |
 | K58 | A cast fails in a row that DuckDB never evaluates | [A documented difference](documented-differences.md), which the [random check](../random-query-testing.md) counts | None |
 | K60 | CSV timestamps with a label are refused | [Open](csv-timestamp-suffix-refused.md) | `test_startup_issues.py` |
 | K62 | An archived file of catalog format 2 fails a query that excludes it | [Open](../catalog-conversion.md) | `test_table_upkeep_issues.py` |
