@@ -11,5 +11,9 @@
 
 The first fix of UPG8 accepted any known block. The model that tested it (FXO3) uploaded during the start, and lost objects again. That is a race, so its test checks the list of blocks.
 
+The model that tested the store afterwards (COR1) lost all 9 objects in the same way on disks of 75e2dba, which wrote no marker. Only an empty marker was taken for an unknown owner.
+A damaged one now is too, and a disk with blocks but no marker directory gets empty markers at its start. Treating every missing marker so was rejected: a new node that restarts before it has recorded its index would keep its garbage.
+The test is `blocks_have_no_owner_without_the_marker_directory_or_with_a_damaged_marker`.
+
 **Limits.** A disk that holds only garbage at the upgrade keeps it. A table that an earlier release added on a result still opens and refreshes, and the changelog says to copy it.
 A write has no time from its client, so a clock that is a day *behind* where its files are stored still makes it look old. Its commit then fails, and says so.

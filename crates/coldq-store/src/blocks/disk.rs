@@ -69,6 +69,11 @@ pub struct BlockDisk {
     recent_ranges: RecentRanges,
 }
 
+/// Returns the index's ID, and the result of [`BlockDisk::record_index`] for it.
+fn decode_marker(bytes: &[u8]) -> Option<(String, u32)> {
+    serde_json::from_slice(bytes).ok()
+}
+
 impl BlockDisk {
     pub fn open(directory: Arc<DataDirectory>, group_count: GroupIndex) -> io::Result<Self> {
         let disk = Self {
@@ -80,14 +85,32 @@ impl BlockDisk {
         };
         (0..group_count).try_for_each(|group| create_directory(&disk.get_group_path(group)))?;
         create_directory(&disk.get_incoming_path())?;
-        create_directory(&disk.directory.path.join(FOUNDED_GROUPS_DIRECTORY))?;
+        disk.create_marker_directory(group_count)?;
         fs::read_dir(disk.get_incoming_path())?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
         for group in 0..group_count {
-            if fs::metadata(disk.get_founding_marker_path(group)).is_ok_and(|marker| marker.len() == 0) {
+            if fs::read(disk.get_founding_marker_path(group)).is_ok_and(|bytes| decode_marker(&bytes).is_none()) {
                 disk.unattributed_blocks.lock().insert(group, Vec::from_iter(disk.list_blocks(group)?));
             }
         }
         Ok(disk)
+    }
+
+    /// A disk with blocks and without this directory is from a release that wrote no markers, so it gets empty ones.
+    fn create_marker_directory(&self, group_count: GroupIndex) -> io::Result<()> {
+        let path = self.directory.path.join(FOUNDED_GROUPS_DIRECTORY);
+        if path.try_exists()? {
+            return Ok(());
+        }
+        let new_path = path.with_extension("new");
+        create_directory(&new_path)?;
+        for group in 0..group_count {
+            if !self.list_blocks(group)?.is_empty() {
+                open_file(&new_path.join(group.to_string()))?;
+            }
+        }
+        File::open(&new_path)?.sync_all()?;
+        fs::rename(&new_path, &path)?;
+        sync_parent_directory(&path)
     }
 
     fn get_incoming_path(&self) -> PathBuf {
@@ -110,8 +133,8 @@ impl BlockDisk {
         self.get_founding_marker_path(group).try_exists()
     }
 
-    /// Returns the files that the disk had at its start, while the marker is the empty one of an earlier release. Later
-    /// ones belong to the present index, whichever that is.
+    /// Returns the files that the disk had at its start, while the marker is damaged, or is the empty one of an
+    /// earlier release. Later ones belong to the present index, whichever that is.
     pub fn list_unattributed_blocks(&self, group: GroupIndex) -> Vec<BlockId> {
         self.unattributed_blocks.lock().get(&group).cloned().unwrap_or_default()
     }
@@ -121,10 +144,10 @@ impl BlockDisk {
     pub fn record_index(&self, group: GroupIndex, index_id: &str, may_be_foreign: bool) -> io::Result<u32> {
         let path = self.get_founding_marker_path(group);
         let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
-        let epoch = match serde_json::from_slice::<(String, u32)>(&bytes) {
-            Ok((recorded_id, epoch)) if recorded_id == index_id => return Ok(epoch),
+        let epoch = match decode_marker(&bytes) {
+            Some((recorded_id, epoch)) if recorded_id == index_id => return Ok(epoch),
             // The marker is new, damaged, or the empty one of an earlier build.
-            Err(_) if !may_be_foreign => 0,
+            None if !may_be_foreign => 0,
             _ => {
                 tracing::warn!(
                     "index group {group} may be another cloud's, so the earlier blocks that it lacks are kept"
@@ -385,6 +408,28 @@ mod tests {
         disk.write_block(BlockId::generate(0, 9), b"new", WriteMode::Cached)?;
 
         assert_eq!(disk.list_unattributed_blocks(0), [old_id]);
+        Ok(())
+    }
+
+    #[test]
+    fn blocks_have_no_owner_without_the_marker_directory_or_with_a_damaged_marker() -> anyhow::Result<()> {
+        let (path, identity) = (tempfile::tempdir()?, Identity { role: Role::Store, node_index: 0, group_count: 2 });
+        let directory = Arc::new(DataDirectory::open(path.path(), identity, 0)?);
+        let (open_disk, id) = (|| BlockDisk::open(directory.clone(), 2), BlockId::generate(0, 7));
+        open_disk()?.write_block(id, b"block", WriteMode::Cached)?;
+        assert_eq!(open_disk()?.list_unattributed_blocks(0), [], "a new disk's blocks belong to its first index");
+
+        fs::remove_dir(path.path().join(FOUNDED_GROUPS_DIRECTORY))?;
+        // The second start follows one that has reached no index.
+        for _ in 0..2 {
+            assert_eq!(open_disk()?.list_unattributed_blocks(0), [id]);
+        }
+        assert!(!open_disk()?.has_founding_marker(1)?);
+        assert_eq!(open_disk()?.record_index(0, "index", false)?, 0);
+        assert_eq!(open_disk()?.list_unattributed_blocks(0), []);
+
+        fs::write(open_disk()?.get_founding_marker_path(0), "damaged")?;
+        assert_eq!(open_disk()?.list_unattributed_blocks(0), [id]);
         Ok(())
     }
 
