@@ -18,12 +18,49 @@ Letting the store client repeat a conditional PUT after a 507, as after a 503, w
 ## One 507 ended a delayed commit
 
 **Found by** the model that tested this fix, FXR4. After 11 s of 500s or 503s, the first 507 ended a commit that had 29 s left, and that the earlier build completed.
-The 10 s counted from the first attempt. A conditional PUT now counts them from its first 507. The test is `test_delayed_commit_survives_a_single_507`.
+The 10 s counted from the first attempt. The test is `test_delayed_commit_survives_a_single_507`.
 
-By reading, the other requests of a `COPY` and of a query still count from their first attempt. Some of those attempts include the store client's own 15 s of retries, so the same change would double their limit.
+Three more cases were found by reading that fix, and then reproduced through a proxy. All their reports were true.
 
-## Still open: only 507s, and unknown at the deadline
+| Responses | Earlier result |
+|---|---|
+| 500s for 11 s, then 507s for 2 s, to the creation or the completion of a `COPY`'s upload | The `COPY` failed at the first 507 |
+| The same, to a task's commit | The query failed at the first 507 |
+| One 507, then 500s or 503s for 11 s, then one 507, to a catalog commit | It failed, or was unknown, with 49 s left |
 
-**Found by** the same model, FXR5. If each 507 takes 3 s of a timeout of 8 s, or the GET after a 507 fails until the deadline, the commit is "unknown", although nothing was stored.
-`versions/commit.rs` reports that whenever the deadline interrupts the retries. It is needed only while a PUT is in flight, which the caller cannot see. No fix was tried; the report is cautious, and not false.
-The expected failure is in `tests/known_issues/test_full_store_issues.py`.
+**Cause.** Five retry loops each measured the wall time since some start.
+
+**Fix.** All use one `FullStoreTimer`, which adds up only the time before each 507, and at most 4 s for one, since an attempt can contain the store client's retries of 503s.
+The time of 507s no longer counts against the 15 s for other errors either, or a mix of both would never reach its limit.
+
+| Rejected | Why |
+|---|---|
+| Restart the time at any other error | A full store that also throttles would never be reported, so its queries would keep their scratch until their timeout |
+| Count from the first 507 everywhere | It leaves the third case, and doubles the limit where loops are nested |
+
+**Cost.** If half of the attempts get another error, a full store is reported after about twice the time.
+
+**Tests.** `test_delayed_copy_survives_a_short_shortage`, `test_delayed_query_survives_a_short_shortage`, `test_time_between_two_507s_does_not_end_a_commit`, and those in `coldq-aws/src/full_store.rs` on a paused clock.
+
+## A 507 hid an unanswered PUT of an outcome
+
+**Found by** reading the same fix. If the PUT of `coldq cancel` got a 500 and its repetitions got 507, the command failed with the plain 507. The first PUT could then take effect, and cancel the query.
+
+**Cause.** `Platform::create_object` started each attempt without the knowledge that an earlier one may be stored.
+No false "nothing was committed" followed: a catalog commit and the publication of a `COPY` do not use that method, and a query's outcome key decides whatever a worker concludes.
+
+**Fix.** A `CreationState` outlives the attempts, and the outcome is reported as unknown. `gc` still takes that error for a full store, and deletes the scratch first.
+
+**Test.** `test_cancellation_is_unknown_if_a_507_follows_an_unanswered_put`.
+
+## Only 507s, and unknown at the deadline
+
+**Found by** the model that tested the first fix, FXR5. If the GET after a 507 failed until the deadline, the commit was "unknown", with the cause "no response", although nothing was stored.
+
+**Cause.** `versions/commit.rs` reported that whenever the deadline interrupted the retries, since it could not see whether a PUT was in flight.
+
+**Fix.** The `CreationState` survives the interruption, and says "may be stored" from the start of each PUT until its refusal. Otherwise the commit has failed, and the error names the disk.
+
+**What remains is correct.** If each 507 takes 3 s, a PUT is usually in flight at the deadline, and may succeed. Not sending it would need a guess of its duration.
+
+**Tests.** `test_refused_commit_has_a_known_outcome_at_its_deadline`. `test_commit_with_a_put_in_flight_after_a_507_is_unknown_at_its_deadline` lets that PUT take effect afterwards.

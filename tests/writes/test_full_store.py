@@ -1,5 +1,6 @@
 """A write that keeps getting 507 fails with that error, and says whether it has changed anything."""
 
+import threading
 import time
 import uuid
 from dataclasses import replace
@@ -7,13 +8,14 @@ from dataclasses import replace
 import pytest
 
 from harness.objects import list_paths
+from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request, start_proxy
 
 
-def run_with_handler(cloud, handler, sql):
+def run_with_handler(cloud, handler, sql, timeout="60s"):
     with start_proxy(cloud.variables["AWS_ENDPOINT_URL_S3"], handler) as proxy:
         cloud = replace(cloud, variables={**cloud.variables, "AWS_ENDPOINT_URL_S3": proxy.url})
-        return cloud.run_command("query", sql, "--timeout=60s", check=False)
+        return cloud.run_command("query", sql, f"--timeout={timeout}", check=False)
 
 
 def refuse_puts(request):
@@ -81,3 +83,127 @@ def test_delayed_commit_survives_a_single_507(view_cloud):
     process = run_with_handler(view_cloud, delay_commit, "CREATE VIEW second_view AS SELECT 1")
 
     assert process.returncode == 0 and not full_responses, process.stderr
+
+
+class DelayedShortage:
+    """Answers the selected requests with 500 for 11 s, which is above the limit for 507s, and then with 507 for 2 s."""
+
+    def __init__(self, is_selected):
+        self.is_selected, self.first_time, self.first_full_time = is_selected, None, None
+
+    def __call__(self, request):
+        if not self.is_selected(request):
+            return forward_request(request)
+        now = time.monotonic()
+        self.first_time = self.first_time or now
+        if now - self.first_time < 11:
+            return create_s3_error(500, "InternalError")
+        self.first_full_time = self.first_full_time or now
+        is_full = now - self.first_full_time < 2
+        return create_s3_error(507, "InsufficientStorage") if is_full else forward_request(request)
+
+
+@pytest.mark.parametrize(("status", "code"), [(500, "InternalError"), (503, "SlowDown")])
+def test_time_between_two_507s_does_not_end_a_commit(view_cloud, status, code):
+    put_times, full_times = [], []
+
+    def delay_commit(request):
+        if request.method != "PUT" or "/versions/" not in request.path or len(full_times) >= 2:
+            return forward_request(request)
+        put_times.append(time.monotonic())
+        if full_times and put_times[-1] - put_times[0] < 11:
+            return create_s3_error(status, code)
+        full_times.append(put_times[-1])
+        return create_s3_error(507, "InsufficientStorage")
+
+    process = run_with_handler(view_cloud, delay_commit, "CREATE VIEW second_view AS SELECT 1")
+
+    assert process.returncode == 0 and len(full_times) >= 2, process.stderr
+
+
+@pytest.mark.parametrize("delayed_parameter", ["uploads", "uploadId="])
+def test_delayed_copy_survives_a_short_shortage(cloud, delayed_parameter):
+    key = f"full-exports/{uuid.uuid4().hex}/file.parquet"
+    handler = DelayedShortage(
+        lambda request: (
+            request.method == "POST" and key in request.path and delayed_parameter in request.target.partition("?")[2]
+        )
+    )
+
+    process = run_with_handler(cloud, handler, f"COPY (SELECT 1 AS n) TO 's3://{cloud.bucket}/{key}'")
+
+    assert process.returncode == 0 and handler.first_full_time, process.stderr
+    assert cloud.run_command("query", f"SELECT n + 41 FROM 's3://{cloud.bucket}/{key}'").stdout.count("42") == 1
+
+
+def test_delayed_query_survives_a_short_shortage(tmp_path):
+    handler = DelayedShortage(lambda request: request.method == "PUT" and ".commit." in request.path)
+    with start_proxied_cloud(tmp_path) as proxied:
+        cloud = proxied.cloud
+        for name in "ab":
+            cloud.run_command("query", f"COPY (FROM range(1000)) TO 's3://{cloud.bucket}/numbers/{name}.parquet'")
+        cloud.run_command("table", "add", "numbers", f"s3://{cloud.bucket}/numbers/")
+        proxied.worker_proxy.handler = handler
+        sql = "SELECT sum(range) FROM numbers"
+
+        process = cloud.run_command("query", sql, "--workers", 2, "--timeout=120s", check=False)
+
+    assert "999000" in process.stdout and handler.first_full_time, process.stderr
+
+
+def test_refused_commit_has_a_known_outcome_at_its_deadline(view_cloud):
+    refused_paths = []
+
+    def refuse_commit(request):
+        if request.method == "PUT" and "/versions/" in request.path:
+            refused_paths.append(request.path)
+            return create_s3_error(507, "InsufficientStorage")
+        return create_s3_error(503, "SlowDown") if refused_paths else forward_request(request)
+
+    process = run_with_handler(view_cloud, refuse_commit, "CREATE VIEW second_view AS SELECT 1", "10s")
+
+    assert process.returncode != 0 and refused_paths and "unknown" not in process.stderr, process.stderr
+    assert "could not be committed" in process.stderr and "add disk space" in process.stderr
+
+
+def test_commit_with_a_put_in_flight_after_a_507_is_unknown_at_its_deadline(view_cloud):
+    responses, held_requests, has_ended = [create_s3_error(507, "InsufficientStorage")], [], threading.Event()
+
+    def hold_commit(request):
+        if request.method != "PUT" or "/versions/" not in request.path:
+            return forward_request(request)
+        if responses:
+            return responses.pop()
+        held_requests.append(request)
+        has_ended.wait()
+        return None
+
+    process = run_with_handler(view_cloud, hold_commit, "CREATE VIEW second_view AS SELECT 1", "7s")
+    has_ended.set()
+
+    assert "unknown" in process.stderr
+    assert forward_request(held_requests[0]).status == 200
+    view_cloud.run_command("query", "FROM second_view")
+
+
+def test_cancellation_is_unknown_if_a_507_follows_an_unanswered_put(tmp_path):
+    failed_requests = []
+
+    def fail_outcome(request):
+        if request.method != "PUT" or "/outcomes/" not in request.path:
+            return forward_request(request)
+        failed_requests.append(request)
+        is_first = failed_requests[0] is request
+        return create_s3_error(500, "InternalError") if is_first else create_s3_error(507, "InsufficientStorage")
+
+    sql = "SELECT sum(levenshtein(repeat(range::VARCHAR, 200), repeat((7 * range)::VARCHAR, 200))) FROM range(10000000)"
+    with start_proxied_cloud(tmp_path) as proxied:
+        cloud = proxied.cloud
+        query_id = cloud.run_command("query", sql, "--workers", 1, "--timeout=120s", "--detach").stdout.strip()
+        proxied.client_proxy.handler = fail_outcome
+
+        process = cloud.run_command("cancel", query_id, check=False)
+
+        assert forward_request(failed_requests[0]).status == 200
+        assert "cancelled" in cloud.run_command("result", query_id, check=False).stderr
+    assert process.returncode != 0 and "unknown" in process.stderr, process.stderr

@@ -1,12 +1,5 @@
 //! Errors of S3 and Lambda requests, classified by what the caller can do next.
 
-use std::time::Duration;
-
-use tokio::time::Instant;
-
-/// Outlasts the deletion of an ended query's scratch. The query then fails, which frees its own.
-const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(10);
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CloudErrorKind {
     /// The key or the multipart upload does not exist. A missing bucket or function is `Rejected`.
@@ -62,11 +55,6 @@ impl CloudError {
     /// Returns true if a write that has failed in this way may have taken effect, or may still do so.
     pub fn is_ambiguous(&self) -> bool {
         self.kind == CloudErrorKind::Transient && !self.is_store_full()
-    }
-
-    /// Makes a 507 final if [`FULL_STORE_TIMEOUT`] has passed since `start_time`.
-    pub fn reject_if_store_stays_full(self, start_time: Instant) -> Self {
-        if start_time.elapsed() >= FULL_STORE_TIMEOUT { self.reject_if_store_full() } else { self }
     }
 
     /// Makes a 507 final after its retries, so that the query fails and frees its scratch instead of repeating its tasks.

@@ -14,10 +14,12 @@ use tokio::time::{Instant, sleep};
 use crate::pacing::{Pacer, RateScope};
 use crate::retry_budget::{MIN_TIMEOUT_DURATION, RetryBudget};
 use crate::{
-    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, RequestMeter,
+    CloudError, CloudErrorKind, FullStoreTimer, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode,
+    RequestMeter,
 };
 
-/// Each timeout runs from the first attempt, and only the second attempt may start after it.
+/// Each timeout runs from the first attempt, and only the second attempt may start after it. The time of 507s is
+/// measured separately, and is limited by `transient_timeout` too.
 #[derive(Debug, Clone, Copy)]
 pub struct RetryPolicy {
     /// Applies while no connection can be opened, which is usually a wrong endpoint.
@@ -82,7 +84,7 @@ impl Retrier {
         let first_attempt_time = Instant::now();
         // A long spell of throttling must not use up the time allowed for other errors.
         let mut last_throttled_time = first_attempt_time;
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut full_store_timer) = (0, FullStoreTimer::default());
         loop {
             let error = match send_paced_request().await {
                 Err(error) if is_repeatable(&error) => error,
@@ -98,12 +100,16 @@ impl Retrier {
             if is_overload(&error) {
                 (start_time, last_throttled_time) = (first_attempt_time, Instant::now());
             }
-            let deadline = start_time + self.policy.get_timeout(&error);
+            full_store_timer.record_error(&error);
+            let used_time = match full_store_timer.get_duration() {
+                full_duration if error.is_store_full() => full_duration,
+                full_duration => start_time.elapsed().saturating_sub(full_duration),
+            };
             let delay_limit = Duration::from_millis(max_delay_ms.min(initial_delay_ms << attempt_count.min(16)));
             let delay = delay_limit.mul_f64(self.rng.lock().random_range(0.25..1.0));
             attempt_count += 1;
             // One connect timeout alone exceeds `unreachable_timeout`.
-            if attempt_count > 1 && Instant::now() + delay > deadline {
+            if attempt_count > 1 && used_time + delay > self.policy.get_timeout(&error) {
                 let elapsed = first_attempt_time.elapsed();
                 let message = format!("{error} ({attempt_count} attempts in {elapsed:.1?})");
                 return Err(CloudError { message, ..error }.reject_if_store_full());

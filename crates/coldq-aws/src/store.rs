@@ -138,9 +138,7 @@ pub trait ObjectStore: Debug + Send + Sync {
     /// each PUT has another ETag, so a late duplicate of an unconditional PUT would invalidate it.
     async fn create_unique_object(&self, location: &ObjectLocation, chunks: Vec<Bytes>) -> Result<String, CloudError> {
         let (Creation::Confirmed { etag } | Creation::Found(GetOutput { etag, .. })) =
-            create_with_default_retries(self, location, &chunks, Some(0..1))
-                .await
-                .map_err(CloudError::reject_if_store_full)?;
+            create_with_default_retries(self, location, &chunks, Some(0..1)).await?;
         Ok(etag)
     }
 

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use coldq_aws::{
-    Cloud, CloudError, CloudErrorKind, Creation, FunctionInvoker, GetOptions, GetOutput, ObjectLocation, ObjectStore,
-    ObjectSummary, PutMode, RequestMeter, SYSTEM_RNG, StoreClock, convert_to_unix_ms, create_with_retries,
+    Cloud, CloudError, CloudErrorKind, Creation, CreationState, FullStoreTimer, FunctionInvoker, GetOptions, GetOutput,
+    ObjectLocation, ObjectStore, ObjectSummary, PutMode, RequestMeter, SYSTEM_RNG, StoreClock, convert_to_unix_ms,
 };
 use coldq_protocol::schedule::OutputSummary;
 use coldq_protocol::{StageOutput, Usage};
@@ -195,16 +195,21 @@ impl Platform {
         send_request: impl Fn() -> F,
     ) -> Result<T, CloudError> {
         let started_at = Instant::now();
-        let mut failure_count = 0;
+        let (mut failure_count, mut full_store_timer) = (0, FullStoreTimer::default());
         loop {
             let result = send_request().await;
             let error_kind = result.as_ref().err().map(|error| error.kind);
             if !matches!(error_kind, Some(CloudErrorKind::Unreachable | CloudErrorKind::Transient)) {
                 self.response_count.fetch_add(1, Ordering::Relaxed);
             }
-            match result.map_err(|error| error.reject_if_store_stays_full(started_at)) {
+            match result.map_err(|error| full_store_timer.reject_if_store_stays_full(error)) {
                 Err(error) if error.is_store_full() && started_at.elapsed() >= self.retry_timeout => {
-                    return Err(error.reject_if_store_full());
+                    // `Conflict` says that an earlier conditional PUT may still take effect.
+                    return Err(if error.kind == CloudErrorKind::Conflict {
+                        error
+                    } else {
+                        error.reject_if_store_full()
+                    });
                 }
                 Err(error) if error.is_retryable() && started_at.elapsed() < self.retry_timeout => {
                     tracing::debug!(%error, failure_count, "repeating a request");
@@ -309,10 +314,12 @@ impl Platform {
         range: Option<Range<u64>>,
     ) -> Result<Option<GetOutput>, CloudError> {
         self.record_request(true);
+        let state = futures::lock::Mutex::new(CreationState::default());
         // Each attempt is one request to this platform, which has its own timeout and counts the responses.
         self.retry_request(|| async {
-            let creation = create_with_retries(&*self.store, location, chunks, range.clone(), |_| false).await;
-            creation.map(Creation::into_found_object).map_err(|failure| failure.error)
+            let mut state = state.lock().await;
+            let creation = state.create_with_retries(&*self.store, location, chunks, range.clone(), |_, _| false).await;
+            creation.map(Creation::into_found_object)
         })
         .await
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_aws::{Creation, CreationFailure, PutMode, create_with_retries, draw_system_random};
+use coldq_aws::{CloudError, Creation, CreationState, PutMode, draw_system_random};
 use futures::future::{join, join_all};
 use itertools::Itertools;
 use tokio::time::{Instant, sleep, timeout};
@@ -146,19 +146,21 @@ impl Catalog {
         version.ancestry.hash = compute_record_hash(&body);
 
         deadline.check_can_continue()?;
-        let (location, chunks, mut cause) = (self.locate_version(number), [body.clone()], "no response".to_owned());
-        let creation = create_with_retries(&*self.store, &location, &chunks, None, |failure| {
-            cause.clone_from(&failure.error.message);
-            failure.may_be_stored || failure.error.is_store_full() && deadline.check_can_continue().is_ok()
+        let (location, chunks, mut state) = (self.locate_version(number), [body.clone()], CreationState::default());
+        let creation = state.create_with_retries(&*self.store, &location, &chunks, None, |error, state| {
+            state.may_be_stored || error.is_store_full() && deadline.check_can_continue().is_ok()
         });
-        match deadline.run_final_step(creation).await.ok_or(CatalogError::CommitUnknown { number, cause })? {
-            Ok(Creation::Found(stored)) if stored.body != body => return Ok(None),
-            Ok(_) => {}
-            Err(CreationFailure { error, may_be_stored: true }) => {
-                return Err(CatalogError::CommitUnknown { number, cause: error.message });
-            }
-            Err(CreationFailure { error, .. }) => {
-                return Err(CatalogError::CommitFailed { number, cause: error.reject_if_store_full().message });
+        match deadline.run_final_step(creation).await {
+            Some(Ok(Creation::Found(stored))) if stored.body != body => return Ok(None),
+            Some(Ok(_)) => {}
+            Some(Err(_)) | None => {
+                let describe_error = |error: CloudError| error.reject_if_store_full().message;
+                let cause = state.last_error.map_or_else(|| "no response".to_owned(), describe_error);
+                return Err(if state.may_be_stored {
+                    CatalogError::CommitUnknown { number, cause }
+                } else {
+                    CatalogError::CommitFailed { number, cause }
+                });
             }
         }
         // Later loads are compared with the log, and decoding normalizes a record.

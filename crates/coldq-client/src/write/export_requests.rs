@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{
-    CloudError, CloudErrorKind, Creation, GetOptions, GetOutput, MultipartUpload, ObjectLocation, ObjectStore, PutMode,
-    S3Client, UploadedPart, create_with_requests,
+    CloudError, CloudErrorKind, Creation, CreationState, FullStoreTimer, GetOptions, GetOutput, MultipartUpload,
+    ObjectLocation, ObjectStore, PutMode, S3Client, UploadedPart,
 };
 use coldq_catalog::{CatalogError, Deadline};
 use coldq_write::find_published_etag;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{ClientError, Result};
 
@@ -31,9 +31,9 @@ pub(super) type CloudResult<T> = std::result::Result<T, CloudError>;
 pub(super) async fn retry_request<T, F: Future<Output = CloudResult<T>>>(
     send_request: impl Fn() -> F,
 ) -> CloudResult<T> {
-    let start_time = Instant::now();
+    let mut full_store_timer = FullStoreTimer::default();
     loop {
-        match send_request().await.map_err(|error| error.reject_if_store_stays_full(start_time)) {
+        match send_request().await.map_err(|error| full_store_timer.reject_if_store_stays_full(error)) {
             Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
             result => return result,
         }
@@ -102,15 +102,16 @@ impl ExportRequests<'_> {
             let response = self.deadline.run_step(request.map(Result::Ok)).await;
             response.unwrap_or_else(|_| Err(create_timeout_error()))
         };
-        let creation = create_with_requests(send_put, send_get, |failure| failure.error.is_retryable()).await;
+        let creation =
+            CreationState::default().create_with_requests(send_put, send_get, |error, _| error.is_retryable()).await;
         // If the key was found, one of the unanswered requests has taken effect.
         let effective_count = usize::from(matches!(creation, Ok(Creation::Found(_))));
         self.has_unanswered_put.fetch_or(unanswered_count.into_inner() > effective_count, Ordering::Relaxed);
         match creation {
             Ok(Creation::Confirmed { etag } | Creation::Found(GetOutput { etag, .. })) => Ok(etag),
-            Err(failure) => {
+            Err(error) => {
                 self.deadline.check_can_continue()?;
-                Err(failure.error.into())
+                Err(error.into())
             }
         }
     }
@@ -143,12 +144,12 @@ impl ExportRequests<'_> {
         find_own_etag: impl Future<Output = coldq_catalog::Result<Option<String>>>,
     ) -> Result<String> {
         self.deadline.check_can_continue()?;
-        let (mut has_unanswered_request, start_time) = (false, Instant::now());
+        let (mut has_unanswered_request, mut full_store_timer) = (false, FullStoreTimer::default());
         let error = loop {
             let request = self.s3_client.complete_upload(upload, part, replaced_etag);
             let error = match self.deadline.run_final_step(request).await {
                 Some(Ok(etag)) => return Ok(etag),
-                Some(Err(error)) => error.reject_if_store_stays_full(start_time),
+                Some(Err(error)) => full_store_timer.reject_if_store_stays_full(error),
                 None => create_timeout_error(),
             };
             // The conflicting request may be a duplicate of this one. After it, S3 requires a new upload.

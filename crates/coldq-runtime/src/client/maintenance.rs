@@ -56,7 +56,7 @@ pub(super) fn separate_read_error<T>(result: Result<T, RuntimeError>) -> Result<
 }
 
 fn is_store_full<T>(result: &Result<T, RuntimeError>) -> bool {
-    matches!(result, Err(RuntimeError::Cloud(error)) if error.is_store_full())
+    matches!(result, Err(RuntimeError::Cloud(cause) | RuntimeError::OutcomeUnknown { cause, .. }) if cause.is_store_full())
 }
 
 impl QueryClient {

@@ -173,8 +173,16 @@ impl SupervisedQuery {
         failure: QueryFailure,
         interrupt: &CancellationToken,
     ) -> Result<Outcome, RuntimeError> {
+        let mut is_repeated = false;
         loop {
-            let result = self.commit_failure(failure.clone()).await;
+            let result = match self.commit_failure(failure.clone()).await {
+                // The PUT of an earlier call may still take effect.
+                Err(RuntimeError::Cloud(cause)) if is_repeated && cause.is_store_full() => {
+                    return Err(RuntimeError::OutcomeUnknown { query_id: self.query.plan.query_id, cause });
+                }
+                result => result,
+            };
+            is_repeated = true;
             let is_overdue = self.query.platform.get_unix_ms() >= self.query.plan.get_timeout_unix_ms();
             if is_overdue || interrupt.is_cancelled() || !matches!(result, Err(RuntimeError::OutcomeUnknown { .. })) {
                 return result;
