@@ -34,6 +34,7 @@ The bill is the stand-ins' metering. Every answer equals the first run's.
 | 40 | 8 | 1 | 36.4; 56.8 s | 86 s | $1.88 |
 
 The remaining failures are a lack of capacity. Narrow queries pass the queue, so soon all forty analysts wait with a wide one, and those need about 60 s together.
+In the simulation, `queued_query_is_answered_or_is_refused_before_its_start` is their expected failure: of 20 queries that need 60 s together, the last two start and time out.
 A higher limit slows the narrow ones, which delays the later arrivals.
 
 The same on 240 machines with the real data. The target is no failure with forty analysts, at 1.5 times the bill of eight:

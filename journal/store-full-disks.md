@@ -63,3 +63,4 @@ The retained log, up to 40 MiB per group, is then cut to one segment too. Otherw
 - `optimize` with spills on disks with 560 MiB free took them down to 184 MiB, instead of 6, and failed with the launcher's message before its timeout.
 - `test_objects_are_deleted_on_a_disk_without_a_free_byte` failed in one of six runs, on an overloaded machine, and its output was lost. The likely cause: a replica can hold up to 24 MiB of
   unwritten pages, which exceeds the 10 MiB that it preallocates on that disk. The node then waits until the other program frees space.
+  `tests/known_issues/test_full_disk_issues.py` shows that wait without a race, by taking the preallocated space itself.

@@ -22,4 +22,4 @@ If the timestamp agreed with `Date`, the plan had no offset.
 The timestamp is no third clock: it is the index leader's, and the documented layout has a store node and an index node on one machine. One wrong clock then confirmed itself.
 A false timeout is worse than a late query, so the check was removed. A fix needs a clock that is known to be another machine's.
 
-**Expected failure.** `overdue_query_of_a_client_with_a_fast_clock_is_not_resumed`, in virtual time. `late_worker_of_a_client_with_a_fast_clock_exits_by_the_deadline` passes without the check too, so it does not show this bug. FXR1 has no test, since the code that caused it is gone.
+**Expected failure.** `overdue_query_of_a_client_with_a_fast_clock_is_not_resumed`, in virtual time. `late_worker_of_a_client_with_a_fast_clock_exits_by_the_deadline` passes without the check too, so it does not show this bug. The test of FXR1 is `machine_with_a_slow_clock_does_not_time_a_query_out`.

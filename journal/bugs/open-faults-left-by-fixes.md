@@ -28,15 +28,13 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | The model that tested that fix, [FXJ4](bands-list-pairs-or-exhaust-memory.md) | A band aggregate's bound fails in a row whose key has no match | `band/aggregate/bounds.rs` evaluates the bounds of all rows | `test_join_condition_issues.py` |
 | The model that tested that fix, [FXJ2](asof-chains-overflow-and-exhaust-memory.md) | An ASOF join with `<>` on floats or decimals of few values is slow. The 5 to 10 times the CPU time were measured on a `BIGINT`, when it had the same plan | `binder/asof.rs` always searches the changes of these types, because [statistics give no upper bound](estimates-chose-quadratic-joins.md) of the distinct count | the same; it checks the plan |
 | The model that tested that fix, [FXK3](fast-client-clock-prolonged-a-query.md) | With the launching client's clock 40 s ahead and `--timeout 25s`, a query succeeded at about 54 s | `align_clock` in `coldq-runtime/src/platform.rs` takes that client's offset as a candidate, although the reader's clock and the store's agree | The simulation's `known_issues.rs` |
-| The model that tested that fix, [FXR5](full-store-left-a-commit-unknown.md) | A commit that got only 507s is unknown at its deadline | `versions/commit.rs` reports `CommitUnknown` whenever the deadline interrupts the retries | `test_full_store_issues.py` |
 
-## Without a strict test
+## Under load or on a full disk
 
-| Symptom | Why |
+| Symptom | Expected failure |
 |---|---|
-| [Deletions on a disk without a free byte can wait](../store-full-disks.md#evidence-and-limits) | It was seen once in six runs, under overload. Its likely cause depends on how many pages a replica has not yet written |
-| [One 507 ends a delayed request of a `COPY` or a query](full-store-left-a-commit-unknown.md) | It was found by reading, and not reproduced |
-| Queued wide queries time out | It depends on the load |
-| [Dozens of scans of one directory are throttled](throttled-scans-keep-small-requests.md) | It depends on the load |
+| [Deletions on a disk without a free byte can wait](../store-full-disks.md#evidence-and-limits) | `test_full_disk_issues.py`, marked `slow` |
+| [Queued wide queries time out](../admission.md#measurements) | `queued_query_is_answered_or_is_refused_before_its_start`, in the simulation |
+| [Dozens of scans of one directory are throttled](throttled-scans-keep-small-requests.md) | `forty_scans_of_one_directory_are_seldom_throttled`, on a paused clock |
 
 A windowed `quantile_disc` orders intervals by length, unlike DuckDB's. That is intended, and `docs/sql.md` lists it.

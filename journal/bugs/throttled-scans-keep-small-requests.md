@@ -20,4 +20,4 @@ The prefetch window took the delay of throttled requests for a congested link, a
 **Cost.** Mild throttling now takes a tenth longer where the link is saturated too. The two changes were not measured separately.
 
 **Still open.** In the tester's script, one run on 32 cores, the longest of forty scans took 13.7 s, and each needed 2,670 served GETs; the report had 26 s and 4,306. That narrowly misses the script's bound, three quarters of one scan's GETs, and 44% of the requests are still throttled.
-That depends on the machine's load, so it has no expected failure.
+The expected failure is `forty_scans_of_one_directory_are_seldom_throttled`, on a paused clock. In that model 81% of the requests are throttled. It shows only that half of the script's condition: its tasks need 56 served GETs each, instead of 495 alone.

@@ -2,9 +2,8 @@
 
 import os
 import shutil
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -23,9 +22,9 @@ from harness.nodes import (
 from harness.process import wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request
+from tests.support.memory_disks import MIB, fill_disk, mount_memory_disk, set_free_space
 from tests.support.polling import poll_condition
 
-MIB = 1 << 20
 FULL_DISK_OPTION = "--min-free-mib=1000000000"
 RESERVE_MIB = 256
 # The index stores a body of this size itself.
@@ -67,32 +66,9 @@ def read_objects(cloud, keys):
     return [client.get_object(Bucket=cloud.bucket, Key=key)["Body"].read() for key in keys]
 
 
-def fill_disk(path):
-    """Takes all free space, as another program would."""
-    with (path / "filler").open("ab", buffering=0) as file, pytest.raises(OSError, match="No space left"):
-        while True:
-            file.write(bytes(MIB))
-
-
 def list_exited_nodes(cloud):
     nodes = list_nodes(cloud.directory, "index") + list_nodes(cloud.directory, "store")
     return [node["log_file"] for node in nodes if not get_process_state(node["pid"])]
-
-
-@contextmanager
-def mount_memory_disk(path):
-    path.mkdir(parents=True)
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", path], check=False).returncode:
-        pytest.skip(f"this user may not mount a tmpfs at {path}")
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", path], check=True)
-
-
-def set_free_space(path, free_mib):
-    size_mib = shutil.disk_usage(path).used // MIB + free_mib
-    subprocess.run(["mount", "-o", f"remount,size={size_mib}m", path], check=True)
 
 
 def test_gc_deletes_the_scratch_of_an_overdue_query_on_a_full_disk(tmp_path):

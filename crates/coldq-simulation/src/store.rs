@@ -246,8 +246,9 @@ impl ObjectStore for Process {
             for object in &mut page.objects {
                 location.key.clone_from(&object.key);
                 // S3 reports whole seconds.
-                object.modified_unix_ms =
-                    world.convert_to_unix_ms(world.lock_state().modified_times[&location]) / 1000 * 1000;
+                let state = world.lock_state();
+                let unix_ms = world.convert_to_unix_ms(state.modified_times[&location]);
+                object.modified_unix_ms = unix_ms.saturating_add_signed(state.faults.timestamp_skew_ms) / 1000 * 1000;
             }
             Ok(page)
         })

@@ -83,6 +83,8 @@ pub struct Faults {
     pub worker_clock_skew_ms: i64,
     /// The time in the `Date` headers that clients get, minus the true time.
     pub client_date_skew_ms: i64,
+    /// The timestamps of objects, which the store's index sets, minus the true time.
+    pub timestamp_skew_ms: i64,
     /// Added to the latency of every store request of a client.
     pub client_request_delay: Duration,
     /// No request of a client reaches the store.

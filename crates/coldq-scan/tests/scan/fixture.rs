@@ -42,6 +42,7 @@ impl TaskIo for CollectingIo {
     }
 }
 
+#[derive(Clone)]
 pub struct Fixture {
     pub store: Arc<dyn ObjectStore>,
     pub catalog: Catalog,

@@ -26,13 +26,13 @@ struct SlowLink {
     /// How long each request waited for the earlier ones.
     queue_times: Mutex<Vec<Duration>>,
     /// What other queries leave of the prefix's rate. A request beyond it gets a 503.
-    rate_limit: Mutex<Option<TokenBucket>>,
+    rate_limit: Arc<Mutex<Option<TokenBucket>>>,
 }
 
 impl SlowLink {
     fn new(store: &Arc<dyn ObjectStore>, bytes_per_second: f64, tail_latency: Duration) -> Arc<Self> {
         let (idle_time, queue_times) = (Mutex::new(Instant::now()), Mutex::default());
-        let rate_limit = Mutex::default();
+        let rate_limit = Arc::default();
         Arc::new(Self { store: Arc::clone(store), bytes_per_second, tail_latency, idle_time, queue_times, rate_limit })
     }
 }
@@ -145,6 +145,36 @@ async fn a_throttled_task_makes_larger_requests() -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Runs one of the six tasks of each of `query_count` scans, which share a sixth of a prefix's rate. Returns the fraction
+/// of their requests that got a 503.
+async fn measure_throttled_fraction(query_count: u64) -> Result<f64> {
+    let (fixture, session) = Fixture::load_files(vec![encode_wide_file(100_000, 1000); 5]).await?;
+    let scan = plan_scan(&session, "SELECT id FROM t").await?;
+    let assignment = TaskAssignment { splits: scan.get_splits().to_vec(), filter: None };
+    let rate_limit = Arc::new(Mutex::new(Some(TokenBucket::new(5500.0 / 6.0, 5500.0 / 6.0, Instant::now()))));
+    let run_scan = async |seed| {
+        let (mut link, mut fixture) = (SlowLink::new(&fixture.store, 75e6, Duration::ZERO), fixture.clone());
+        Arc::get_mut(&mut link).unwrap().rate_limit = rate_limit.clone();
+        let meter = Arc::<coldq_aws::RequestMeter>::default();
+        fixture.store = coldq_aws::wrap_store(link, meter.clone(), seed);
+        run_tasks(&fixture, &session, scan.with_task_assignments(vec![assignment.clone(); 6]), 6, 0..1, 1).await?;
+        anyhow::Ok(meter.get_counts().throttled_count)
+    };
+    let scans = futures::future::try_join_all((0..query_count).map(run_scan));
+    let (throttled_counts, served_count, _) = fixture.measure_reads(scans).await?;
+    let throttled_count: u64 = throttled_counts.iter().sum();
+    Ok(throttled_count as f64 / (throttled_count + served_count) as f64)
+}
+
+/// Known issue: each query starts with the whole rate, and learns of the others only from its 503s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "too many requests were throttled")]
+async fn forty_scans_of_one_directory_are_seldom_throttled() {
+    assert!(measure_throttled_fraction(1).await.unwrap() < 0.2, "control");
+    let fraction = measure_throttled_fraction(40).await.unwrap();
+    assert!(fraction < 0.2, "too many requests were throttled: fraction={fraction}");
 }
 
 /// Returns the link through which a scan has read 640 MB without gaps, and the elapsed seconds.

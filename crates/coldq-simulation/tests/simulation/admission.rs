@@ -199,3 +199,21 @@ fn garbage_collection_keeps_the_inputs_of_a_waiting_query_whose_client_pauses() 
     assert_eq!(count_deleted_results(1), [0], "control");
     assert_eq!(count_deleted_results(8), [0], "gc has deleted the input of a paused client");
 }
+
+/// Known issue: the queue does not know how long a query takes, so it starts one that has too little of its timeout left.
+/// Each query needs 3 s of all cores.
+#[test]
+#[should_panic(expected = "a queued query was started and timed out")]
+fn queued_query_is_answered_or_is_refused_before_its_start() {
+    let workload = build_workload(Shape::Aggregate, 32, 3.0);
+    let count_timeouts = |query_count| {
+        run_with_seeds("fault-free", 1, async |world| {
+            world.limit_machines(16, 1.0);
+            let results = run_queries(&world, &workload, &Policy::default(), query_count).await;
+            let messages = results.into_iter().filter_map(|result| Some(result.err()?.to_string()));
+            Ok(messages.filter(|message| message.contains("did not finish within its timeout")).count())
+        })
+    };
+    assert_eq!(count_timeouts(12), [0], "control");
+    assert_eq!(count_timeouts(21), [0], "a queued query was started and timed out");
+}

@@ -81,6 +81,21 @@ fn timeout_of_a_detached_query_keeps_its_length_with_one_wrong_clock() {
     }
 }
 
+/// The machine runs the client's store node, which sets `Date`, and the index leader, which sets the timestamps.
+#[test]
+fn machine_with_a_slow_clock_does_not_time_a_query_out() {
+    let workload = build_workload(Shape::Aggregate, 4, 2.0);
+    for is_detached in [false, true] {
+        run_with_seeds("fault-free", 3, async |world| {
+            world.change_faults(|faults| (faults.client_date_skew_ms, faults.timestamp_skew_ms) = (-120_000, -120_000));
+            let (client, request) = (world.start_client(), world.create_request(TIMEOUT));
+            client.list_history(1).await?;
+            let handle = client.submit_query(QueryRequest { is_detached, ..request }, &workload.graph).await?;
+            Ok(handle.wait_for_outcome().await?.result.map(drop)?)
+        });
+    }
+}
+
 #[test]
 fn store_node_with_a_fast_clock_does_not_make_a_reader_end_a_running_query() {
     let workload = build_workload(Shape::Aggregate, 4, 10.0);

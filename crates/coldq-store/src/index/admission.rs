@@ -91,3 +91,78 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::Arc;
+
+    use coldq_profile::{ClusterSecret, CommonNodeArgs, Profile};
+    use futures::FutureExt;
+    use tempfile::TempDir;
+    use tokio::task::unconstrained;
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::data_directory::DataDirectory;
+    use crate::index::damage::DamageSignal;
+    use crate::index::protocol::WriteCondition;
+    use crate::node::{NodeArgs, NodeContext};
+    use crate::object::ObjectName;
+    use crate::topology::{Role, Topology};
+
+    /// Opens the replica of node 0, whose disk has space.
+    async fn open_replica(directory: &TempDir, index_peers: Vec<String>) -> anyhow::Result<Arc<Replica>> {
+        let store_peers = vec![index_peers[0].clone()];
+        let topology = Topology::new(&index_peers, &store_peers, &ClusterSecret::from_text("the secret of the test"));
+        let identity = topology.get_identity(Role::Index, 0);
+        let common = CommonNodeArgs {
+            node_index: 0,
+            data_directory: directory.path().join("node"),
+            secret_file: directory.path().join("secret"),
+            profile: "zero-latency".to_owned(),
+            seed: 0,
+            bind_address: [127, 0, 0, 1].into(),
+            keep_paths_active: false,
+        };
+        let (profile, directory) =
+            (Profile::load(&common.profile)?, Arc::new(DataDirectory::open(&common.data_directory, identity, 0)?));
+        let args = NodeArgs {
+            common,
+            index_peers,
+            store_peers,
+            min_free_mib: 0,
+            repair_delay_seconds: 30,
+            upload_timeout_seconds: 900,
+            scrub_mib_per_second: 2,
+            inject_stale_reads: false,
+        };
+        let context = NodeContext { args, identity, topology, profile, directory, descriptor_limit: 1024 };
+        Replica::open(&context, 0, DamageSignal::default(), &Arc::default()).await
+    }
+
+    /// The paused clock keeps node 1's report current. Node 2 has none, and no peer ever answers.
+    #[tokio::test(start_paused = true)]
+    async fn only_a_write_that_would_be_refused_waits_for_a_late_follower() -> anyhow::Result<()> {
+        let (directory, listeners) = (TempDir::new()?, [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()));
+        let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
+        let replica = open_replica(&directory, addresses.collect()).await?;
+        let create_put = |must_be_absent| Command::PutObject {
+            name: ObjectName { bucket: "bucket".to_owned(), key: "key".to_owned() },
+            body: StoredBody { size: 1, digest: [0; 16], content: Content::Inline(vec![0].into()) },
+            headers: Default::default(),
+            condition: WriteCondition { must_be_absent, ..WriteCondition::default() },
+        };
+        let deletion = Command::DeleteObjects { bucket: "bucket".to_owned(), keys: Vec::new() };
+        let check_at_once = |level, command: &Command| {
+            replica.network.peer_space_levels.lock().insert(1, (level, Instant::now()));
+            unconstrained(replica.check_group_space(command)).now_or_never().map(|result| result.is_ok())
+        };
+
+        assert_eq!(check_at_once(SpaceLevel::Low, &create_put(false)), None, "control");
+        assert_eq!(check_at_once(SpaceLevel::Low, &create_put(true)), Some(true));
+        assert_eq!(check_at_once(SpaceLevel::Low, &deletion), Some(true));
+        assert_eq!(check_at_once(SpaceLevel::Critical, &deletion), Some(true));
+        Ok(())
+    }
+}

@@ -162,7 +162,7 @@ pub struct RaftNetwork {
     /// No Raft message is sent before this time.
     pub silence_end_time: Arc<Mutex<Instant>>,
     /// Each follower's last report, with its time.
-    peer_space_levels: Arc<Mutex<HashMap<NodeIndex, (SpaceLevel, Instant)>>>,
+    pub(super) peer_space_levels: Arc<Mutex<HashMap<NodeIndex, (SpaceLevel, Instant)>>>,
 }
 
 impl RaftNetwork {
