@@ -29,7 +29,7 @@ class Operator:
         self.cloud, self.vendor, self.random = cloud, vendor, random
         self.partition_column = vendor.partition_column
         self.sort_columns = random.choice(["exchange,ts", "exchange,ts", "ts,id", "exchange,id"])
-        self.stores_day_column = False
+        self.stores_day_column = self.has_ended_promotion = False
         self.promoted_rows: set[Row] = set()
         self.counts: Counter[tuple[str, str]] = Counter()
         self.log: list[str] = []
@@ -136,7 +136,13 @@ class Operator:
                 needed_keys = list(filter(self.is_needed, keys))
                 decisions |= dict.fromkeys(needed_keys, "--accept")
                 options = options if needed_keys else ["--missing-files=drop"]
-            elif "sorted are missing" in process.stderr or "now missing or overwritten" in process.stderr:
+            elif keys := parse_keys(process.stderr, "now missing or overwritten: KEYS"):
+                if not self.has_ended_promotion:
+                    raise ViolationError("no restore has ended a promotion")
+                self.counts["decision about unpromoted files", "succeeded"] += 1
+                decisions |= {key: "--accept" for key in keys if key in self.vendor.files}
+                options = options if self.vendor.files.keys() >= set(keys) else ["--missing-files=drop"]
+            elif "sorted are missing" in process.stderr:
                 self.counts["decision about missing files", "succeeded"] += 1
                 options = ["--missing-files=drop"]
             else:
@@ -150,6 +156,7 @@ class Operator:
         process = self.run_command("promote", "table", "promote", "t", check=False)
         if process.returncode == 0 and "promoted 1 part" in process.stderr:
             self.run_command("restore", "table", "restore", "t", f"--dataset-version={int(process.stdout) - 1}")
+            self.has_ended_promotion = True
         if self.query_rows() != expected_rows:
             raise ViolationError("a promotion and its restore have changed the rows")
 

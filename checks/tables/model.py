@@ -88,7 +88,9 @@ class Table:
     promoted_sources: frozenset[File] = frozenset()
     """Also those whose retirement has ended."""
     unpromoted_files: frozenset[File] = frozenset()
-    """A restore has ended their promotion. Only those in `base_files` count."""
+    """A restore has ended their promotion. Only those of `list_marked_files` count."""
+    removed_tables: tuple["Table", ...] = ()
+    """The state before each `table remove` so far. A restore undoes no entry."""
     intact_sources: frozenset[tuple[File, File]] = frozenset()
     """Pairs each source of a part of whole listed files with its promoted files, until one of those changes."""
     has_deletions: bool = False
@@ -110,6 +112,10 @@ class Table:
         """Returns true if the table can show that it has all rows of the retired `file`."""
         is_intact = not self.has_deletions or any(file == source for source, _ in self.intact_sources)
         return file in self.retired_files - self.ignored_files and is_intact
+
+    def list_marked_files(self) -> frozenset[File]:
+        """Returns the unpromoted files that are base files, or that the table has never had."""
+        return self.unpromoted_files - ((self.remembered_files | self.ignored_files) - self.base_files)
 
     def lacks_rows(self, file: File) -> bool:
         rows = {(row.id, row.day) for row in self.read_rows(self.base_files)}
@@ -332,12 +338,22 @@ def predict_refresh_with_moves(
     if drops_missing_files is None:
         drops_missing_files = table.drops_missing_files and not table.is_copied
     old_keys, unconfirmed_keys = {file.key for file in old_files}, {file.key for file in unconfirmed_files}
+    written_files = list(table.base_files - old_files)
     kept_files = [file for file in files if file.key in old_keys]
+    inserted_files = [file for file in written_files if all(file not in part.sources for part in table.promoted_parts)]
+    inserted_files = [file for file in inserted_files if not table.lacks_rows(file)]
+    overwritten_files = [file for file in unconfirmed_files if file.key in old_keys and table.is_copied]
     later_files = [file for file in unconfirmed_files if file.key not in old_keys and table.is_copied]
+    compares_new_files = options.drops_missing_files is False or (options.drops_missing_files and not options.is_add)
+    other_files = [file for file in files if file.key not in old_keys and table.exists and compares_new_files]
+    new_pairs = [([left], [right]) for left, right in product(later_files, other_files) if left != right]
     unpromoted_keys = {file.key for file in table.unpromoted_files & old_files if file.rows}
     if (
         (table.is_copied and any(file.rows and file.key in unconfirmed_keys for file in invalid_sources))
-        or (unpromoted_keys - (kept_keys - unconfirmed_keys) and not drops_missing_files)
+        or (unpromoted_keys - kept_keys and not options.drops_missing_files)
+        or unpromoted_keys & unconfirmed_keys
+        or any(has_overlapping_pair(*pair) for pair in new_pairs)
+        or has_overlapping_pair(later_files + overwritten_files, inserted_files)
         or has_overlapping_pair(later_files, [file for file in kept_files if not table.lacks_rows(file)])
         or ({file.key for file in invalid_sources} - kept_keys and not drops_missing_files)
         or (
@@ -383,7 +399,7 @@ def predict_refresh_with_moves(
         ignored_files=table.ignored_files | ignored_files,
         doubtful_files=table.doubtful_files - files - ignored_files | doubtful_files,
         merged_ranges=table.merged_ranges | moved_ranges,
-        unpromoted_files=table.unpromoted_files & old_files,
+        unpromoted_files=table.list_marked_files() & files,
         is_copied=False,
         archived_files=files & listing.archived_files,
         price_type=options.price_type or table.price_type,
@@ -413,6 +429,8 @@ def predict_refresh_with_moves(
     if (
         not base_files
         or may_overlap(table, later_files, map(table.widen_base_file, kept_files))
+        or may_overlap(table, later_files + overwritten_files, map(table.widen_base_file, written_files))
+        or any(may_overlap(table, *pair) for pair in new_pairs)
         or may_repeat_rows(unconfirmed_files, table.remembered_files)
         or may_repeat_rows(returned_files, retired_sources | table.promoted_sources)
         or any(may_need_decision(file) for file in skipped_files if not table.is_surely_promoted(file))
@@ -566,6 +584,11 @@ def promote_parts(table: Table, parts: Iterable[Part]) -> Table:
     return table
 
 
+def remove_table(table: Table) -> Table:
+    removed_tables = table.removed_tables + (replace(table, removed_tables=()),) * table.exists
+    return Table(removed_tables=removed_tables, is_copied=table.is_copied)
+
+
 def predict_insert(table: Table, row: Row) -> set[Outcome]:
     successor = replace(table, base_files=table.base_files | {File(None, str(row.id), (row,))})
     return {Outcome(successor if table.exists else table, table.exists)}
@@ -624,8 +647,9 @@ def predict_restore(table: Table, listing: Listing, source_listing: Listing, ear
     If another file may replace a deleted source, the part stays, and the next refresh must ask.
     """
     is_restorable = earlier.exists and earlier.list_scanned_user_files() <= listing.files - listing.archived_files
-    earlier = replace(earlier, is_copied=table.exists and table.is_copied)
-    if table.exists and (table.is_copied or not table.drops_missing_files):
+    later_tables = [*table.removed_tables[len(earlier.removed_tables) :], *[table] * table.exists]
+    earlier = replace(earlier, is_copied=table.is_copied, removed_tables=table.removed_tables)
+    if earlier.is_copied or (later_tables and not later_tables[-1].drops_missing_files):
         earlier = replace(earlier, drops_missing_files=False)
     if not is_restorable:
         return {Outcome(table, False)}
@@ -649,9 +673,10 @@ def predict_restore(table: Table, listing: Listing, source_listing: Listing, ear
     outcomes = set()
     for kept_parts in map(replaced_parts.union, list_subsets(ambiguous_parts)):
         restored = promote_parts(earlier, parts - kept_parts)
-        ends_promotion = restored.base_files & (table.promoted_sources - table.base_files)
+        promoted_files = frozenset[File]().union(*(t.promoted_sources - t.base_files for t in later_tables))
+        ends_promotion = replace(restored, unpromoted_files=promoted_files).list_marked_files()
         drops_missing_files = earlier.drops_missing_files and not kept_parts and not ends_promotion
-        unpromoted_files = ends_promotion.union(*(t.unpromoted_files & t.base_files for t in (table, restored)))
+        unpromoted_files = promoted_files.union(*(t.list_marked_files() for t in (*later_tables, restored)))
         restored = replace(restored, drops_missing_files=drops_missing_files, unpromoted_files=unpromoted_files)
         outcomes.add(Outcome(restored, True))
     return outcomes

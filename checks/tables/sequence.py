@@ -319,7 +319,9 @@ class Sequence:
 
     def remove_table(self) -> None:
         def predict_outcomes(table: Table, has_fault: bool) -> set[Outcome]:
-            return {Outcome(Table(), table.exists)} | ({Outcome(table, False)} if has_fault else set())
+            return {Outcome(model.remove_table(table), table.exists)} | (
+                {Outcome(table, False)} if has_fault else set()
+            )
 
         self.run_change("remove", ["table", "remove", "t"], predict_outcomes)
         self.random.choice([self.restore_table, self.refresh_table])()
@@ -351,7 +353,7 @@ class Sequence:
             else:
                 client.put_object(**copy, Body=stored["Body"].read())
             client.delete_object(**original)
-        self.tables = {replace(table, is_copied=table.exists) for table in self.tables}
+        self.tables = {replace(table, is_copied=True) for table in self.tables}
         if changes_etags:
             self.has_pinned_etags, self.pinned_numbers = False, set()
         self.counts["restore_backup", "succeeded"] += 1

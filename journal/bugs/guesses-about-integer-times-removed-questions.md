@@ -15,5 +15,7 @@ Requiring all four bounds to be epoch times: one placeholder 0 in a remembered f
 **Cost.** Epoch seconds or milliseconds with a positive placeholder in a remembered file need `--day-column` once.
 
 **Limit.** If all remembered and compared times of day are 0 or within those 52 minutes, they still count as epoch times.
+No rule on the bounds can fix that. 1,767,600,000,000 is both 00:29:27.6 in nanoseconds and 5 January 2026 in milliseconds, and a file 86,400,000 later is both of the same day and the next day, which must need no decision.
+Only the user knows the unit, and a column such as `date=` with `--day-column` says so.
 
 **Tests.** The last four in `tests/tables/test_encoded_days.py`, and the last in `tests/tables/test_day_columns.py`.

@@ -20,7 +20,7 @@ So every first refresh asks about overwritten sources. Without the option, it as
 **Cost.** One LIST and one GET in a refresh that has a new file. In a copy, late files of a day that it has, and overwritten sources, need one `--accept`.
 
 **Open.** Without a day column, a correction has the statistics of the next day. With another load time, it has those of the next day with the same expiry. Only the option finds these.
-A table that is still in formats 1 to 3 is asked only with the option too. Asking by default failed a stored scenario of an upgrade, `column_that_no_file_has_any_more`, whose catalog is a copy with overwritten sources.
+No rule on these statistics can ask about the correction and pass the next day.
 
 ## A restore to a version before the sorting
 
@@ -34,9 +34,7 @@ A mark ends when its file is promoted again or leaves the table, and a further r
 | Adding the promoted files to the restored state as a part | A later `DELETE` may have removed them, and a restore must be able to undo a sorting |
 | Keeping the promoted part's description, which needs no new field | Columns are inferred from it, so a corrected file would keep its old type |
 
-**Cost.** A `table restore` reads both states, and for a removed table the versions since its removal. The previous release refuses to change a table that has marks, and its `gc` fails while a retained version has them. That follows from its check for unknown fields, and was not run.
-
-**Open.** The restore finds promotions in the last version that has the table, so it finds none if the table was removed and added again. Reading the state of each version since the restored one was not tried.
+**Cost.** A `table restore` reads both states. The previous release refuses to change a table that has marks, and its `gc` fails while a retained version has them. That follows from its check for unknown fields, and was not run.
 
 ## Found by the model that tested the first fix
 
@@ -46,7 +44,7 @@ A mark ends when its file is promoted again or leaves the table, and a further r
 | FXQ2 | A promotion for a deleted day also promoted a corrected one, which then counted twice | It took all overwritten sources, which no error had named | It takes them only if no source is missing or archived |
 | FXQ3 | After `table restore` in a backup, the refresh asked nothing | The restore counted as the table's first listing | It keeps the catalog marked as a copy. The mark is the catalog's, so each other table is asked once more |
 | FXQ4 | The restore of a removed table ended a promotion silently | It read only the latest version | It reads the last one that has the table |
-| FXQ5 | A backup adds a later file beside the inserted rows that it replaced | Only listed files are compared | Open, not tried. An inserted file may span many days |
+| FXQ5 | A backup adds a later file beside the inserted rows that it replaced | Only listed files are compared | [Fixed](one-refusal-hid-another.md) |
 | FXQ6 | After `--day-column date`, the next hour is refused although the order has a `BIGINT` event time | Only dates and timestamps separate files | Open, not tried. `--day-column ts` avoids it |
 | FXQ7 | A retired file in an archive tier failed each refresh | Its footer was read for a missing range | The range stays unknown. The test is in `tests/tables/test_ambiguous_days.py` |
 | FXQ8 | A new catalog whose client is slow counts as a copy | The store's time is compared with the client's | Open, not tried. A tolerance would miss a quick restore |
@@ -59,8 +57,8 @@ The model that tested 80ed9b61 found three more ways to lose a promoted day.
 
 | ID | Symptom | Cause | State |
 |---|---|---|---|
-| FXT1 | In a backup, the prescribed `table promote` skipped the overwritten source that the refresh had named | Any unreadable source hid the overwritten ones, but an archived one fails no refresh | Fixed for archived sources: `test_promotion_in_a_backup_takes_an_overwritten_source_beside_an_archived_one`. Open beside a withdrawn day, since taking both brings FXQ2 back |
-| FXT2 | A refresh names only a missing day, and its `--missing-files drop` also replaces a marked, overwritten one | The first failed check hides the others | Open, and no fix was tried. One error that lists every file whose rows would go should remove both cases |
+| FXT1 | In a backup, the prescribed `table promote` skipped the overwritten source that the refresh had named | Any unreadable source hid the overwritten ones, but an archived one fails no refresh | Fixed for archived sources: `test_promotion_in_a_backup_takes_an_overwritten_source_beside_an_archived_one`. [Fixed](one-refusal-hid-another.md) beside a withdrawn day too |
+| FXT2 | A refresh names only a missing day, and its `--missing-files drop` also replaces a marked, overwritten one | The first failed check hides the others | [Fixed](one-refusal-hid-another.md) |
 | FXT3 | A restore of a removed table brought back a stored `drop` that an earlier restore had ended | The choice was taken only from a table of the latest version | Fixed: `test_restore_of_a_removed_table_brings_back_no_withdrawn_choice_to_drop` |
 
-The open cases have expected failures in `tests/known_issues/test_table_upkeep_issues.py`. That tester also noted that the operator of `checks/deliveries` answers the new refusal without checking that a restore has ended a promotion.
+That tester also noted that the operator of `checks/deliveries` answered the new refusal unconditionally. It now checks that a restore has ended a promotion.

@@ -17,7 +17,7 @@ from tests.support.old_catalogs import OldCatalog, read_objects
 from tests.support.optimized_tables import Table
 from tests.support.parquet_files import encode_file
 from tests.tables.test_ambiguous_days import HOUR_DIRECTORIES
-from tests.tables.test_restored_backups import copy_catalog, create_sorted_table, end_first_promotion
+from tests.tables.test_restored_backups import copy_catalog
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="fastparquet gives a categorical the same index")
@@ -160,32 +160,15 @@ def test_plain_refresh_of_a_backup_asks_about_a_later_correction_without_a_day(c
     assert backup.cloud.run_command("table", "refresh", check=False).returncode == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restore reads promotions only in the table's last version"
-)
-def test_restore_of_a_replaced_table_keeps_a_promoted_day(cloud):
-    table = Table(cloud)
-    for day in (1, 2):
-        table.put_file(f"day={day}/a.parquet", id=[day])
-    number = int(table.add_files().stdout)
-    table.optimize_files()
-    table.promote_parts("--partition", "day=1")
-    table.cloud.run_command("table", "remove", "t")
-    table.add_files()
-    table.cloud.run_command("table", "restore", "t", "--dataset-version", number)
-    table.delete_file("day=1/a.parquet")
-    assert table.add_files(check=False).returncode == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy compares new files only with listed ones")
-def test_refresh_of_a_backup_asks_about_a_later_correction_of_inserted_rows(cloud):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ordinary day with two files looks the same")
+def test_plain_refresh_of_a_backup_asks_about_two_later_deliveries_of_a_day(cloud):
     table = Table(cloud)
     table.put_file("day=1/a.parquet", id=[1])
     table.add_files()
-    table.run_sql("INSERT INTO t BY NAME SELECT 2 AS id, 2 AS day")
     backup = copy_catalog(table)
-    table.put_file("day=2/a.parquet", id=[2, 3])
-    assert backup.cloud.run_command("table", "refresh", "--missing-files=fail", check=False).returncode == 1
+    table.put_file("day=2/old.parquet", id=[2])
+    table.put_file("day=2/new.parquet", id=[2, 3])
+    assert backup.cloud.run_command("table", "refresh", check=False).returncode == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the order's dates and timestamps separate files")
@@ -250,24 +233,3 @@ def test_later_day_needs_no_decision_if_deleted_rows_have_no_remembered_range(cl
     table.refresh_files("--day-column", "seconds")
     table.put_file("2.parquet", id=[2], seconds=[start_seconds + 2 * 86_400])
     assert table.add_files(check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first failed check hides the others")
-def test_refresh_names_each_file_whose_rows_its_remedy_would_drop(cloud):
-    table = create_sorted_table(cloud)
-    end_first_promotion(table)
-    table.put_file("day=1/a.parquet", id=[4])
-    table.delete_file("day=2/a.parquet")
-    assert "day=1/a.parquet" in table.cloud.run_command("table", "refresh", check=False).stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missing source hides the overwritten ones")
-def test_promotion_in_a_backup_takes_the_overwritten_source_that_its_refresh_has_named(cloud):
-    table = create_sorted_table(cloud)
-    backup = copy_catalog(table)
-    table.put_file("day=1/a.parquet", id=[4])
-    table.delete_file("day=2/a.parquet")
-    backup.assert_refresh_fails("may have promoted these files", "--missing-files=drop")
-    backup.promote_parts()
-    backup.refresh_files("--missing-files=drop", f"--accept={table.url}/day=1/a.parquet")
-    assert "1" in backup.run_sql("SELECT id FROM t")

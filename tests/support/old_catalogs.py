@@ -13,6 +13,7 @@ from tests.support.parquet_files import encode_file
 DATA_DIRECTORY = Path(__file__).parents[1] / "data"
 # In a generated catalog: the answers of the release that wrote it, and the files that are multipart or archived.
 EXPECTATIONS_PATH = "expected.json"
+FIRST_RECORD_NAME = str(2**64 - 2)
 
 
 def read_objects(name):
@@ -34,6 +35,8 @@ class OldCatalog:
         self.answers = expectations.get("answers", {})
         self.multipart_paths = set(expectations.get("multipart_paths", []))
         self.archived_paths = set(expectations.get("archived_paths", []))
+        # The store dates the records after their commits, as in a restored backup.
+        self.is_backup = True
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(self.delete_file, self.list_paths()))
             list(executor.map(lambda path: self.put_file(path, objects[path], path in self.multipart_paths), objects))
@@ -73,19 +76,24 @@ class OldCatalog:
         self.put_file(new_path, body, is_multipart=True)
 
     def run_table_command(self, *arguments, check=True):
-        """The store has no storage classes, so a proxy shows `archived_paths` in Glacier."""
+        """The store has no storage classes, so a proxy shows `archived_paths` in Glacier.
 
-        def archive_files(request):
+        Unless `is_backup`, it also dates the record of version 1 before all commits, as in the original catalog.
+        """
+
+        def edit_listing(request):
             response = forward_request(request)
+            if not self.is_backup and "list-type" in request.target and FIRST_RECORD_NAME in request.target:
+                response = replace(response, body=re.sub(rb"<LastModified>\d{4}", b"<LastModified>2000", response.body))
             for path in self.archived_paths if "list-type" in request.target else []:
                 key = re.escape(f"{self.prefix}/{path}").replace("=", "(?:=|%3D)")
                 body = re.sub(f"(<Key>{key}</Key>.*?<StorageClass>)\\w*".encode(), rb"\1GLACIER", response.body)
                 response = replace(response, body=body)
             return response
 
-        if not self.archived_paths:
+        if self.is_backup and not self.archived_paths:
             return self.cloud.run_command("table", *arguments, check=check)
-        with start_proxy(self.cloud.variables["AWS_ENDPOINT_URL_S3"], archive_files) as proxy:
+        with start_proxy(self.cloud.variables["AWS_ENDPOINT_URL_S3"], edit_listing) as proxy:
             cloud = replace(self.cloud, variables={**self.cloud.variables, "AWS_ENDPOINT_URL_S3": proxy.url})
             return cloud.run_command("table", *arguments, check=check)
 

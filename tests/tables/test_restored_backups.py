@@ -174,7 +174,8 @@ DAY_LAYOUTS = {
 
 
 @pytest.mark.parametrize("layout", DAY_LAYOUTS)
-def test_plain_refresh_of_a_backup_asks_about_a_known_day_and_adds_the_next(cloud, layout):
+@pytest.mark.parametrize("has_inserted_rows", [False, True])
+def test_plain_refresh_of_a_backup_asks_about_a_known_day_and_adds_the_next(cloud, layout, has_inserted_rows):
     table = Table(cloud)
 
     def put_day(day, name):
@@ -183,10 +184,12 @@ def test_plain_refresh_of_a_backup_asks_about_a_known_day_and_adds_the_next(clou
 
     put_day(1, "old")
     table.add_files()
+    if has_inserted_rows:
+        table.run_sql("INSERT INTO t FROM t WHERE id = 1")
     backups = [copy_catalog(table) for _ in range(2)]
     put_day(2, "next")
     backups[0].refresh_files()
-    assert backups[0].run_sql("SELECT count(*) FROM t") == ["4"]
+    assert backups[0].run_sql("SELECT count(*) FROM t") == [str(4 + has_inserted_rows)]
     put_day(1, "new")
     if layout == "no_day":
         backups[1].assert_refresh_fails("may have replaced", "--missing-files=fail")
@@ -304,3 +307,142 @@ def test_restore_of_a_removed_table_brings_back_no_withdrawn_choice_to_drop(tabl
     table.delete_file("day=1/a.parquet")
     table.assert_refresh_fails("day=1/a.parquet")
     assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3"]
+
+
+def test_refresh_names_each_file_whose_rows_its_remedy_would_drop(table):
+    end_first_promotion(table)
+    table.put_file("day=1/a.parquet", id=[4])
+    table.delete_file("day=2/a.parquet")
+    assert "day=1/a.parquet" in table.assert_refresh_fails("day=2/a.parquet")
+    assert "day=2/a.parquet" not in table.assert_refresh_fails("day=1/a.parquet", "--missing-files=drop")
+    table.refresh_files("--missing-files=drop", f"--accept={table.url}/day=1/a.parquet")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["3", "4"]
+
+
+def test_refused_retirement_names_the_missing_sources_that_its_remedy_would_drop(table):
+    table.put_file("day=1/a.parquet", id=[4])
+    table.delete_file("day=2/a.parquet")
+    options = ["t", "--missing-files=fail", f"--retire={table.url}/day=1/a.parquet"]
+    assert "`--retire` skips" in table.assert_refresh_fails(f"missing: `{table.prefix}/day=2/a.parquet`;", *options)
+
+
+def test_stored_choice_drops_no_file_whose_promotion_ended(table):
+    end_first_promotion(table)
+    table.add_files("--missing-files=drop")
+    table.delete_file("day=1/a.parquet")
+    table.assert_refresh_fails("now missing or overwritten")
+
+
+def test_promotion_in_a_backup_takes_the_overwritten_source_that_its_refresh_has_named(table):
+    """Day 1 was promoted before its file was overwritten. The vendor has withdrawn day 2 and corrected day 3."""
+    backup = copy_catalog(table)
+    table.put_file("day=1/a.parquet", id=[4])
+    table.delete_file("day=2/a.parquet")
+    table.put_file("day=3/a.parquet", id=[3, 5])
+    assert "day=2/a.parquet" in backup.assert_refresh_fails("day=1/a.parquet")
+    backup.assert_refresh_fails("`coldq table promote NAME --source KEY`", "--missing-files=drop")
+    for part_count in (1, 0):
+        assert f"promoted {part_count} part" in backup.promote_parts(f"--source={table.url}/day=1/a.parquet").stderr
+    backup.refresh_files("--missing-files=drop", *(f"--accept={table.url}/day={day}/a.parquet" for day in (1, 3)))
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "3", "4", "5"]
+
+
+def test_promotion_of_named_sources_takes_no_intact_one(table):
+    table.delete_file("day=1/a.parquet")
+    assert table.promote_parts(f"--source={table.url}/day=4/a.parquet", check=False).returncode == 1
+    assert "promoted 1 part" in table.promote_parts(f"--source={table.url}/").stderr
+
+
+@pytest.mark.parametrize("replacement", ["add", "create"])
+def test_restore_of_a_replaced_table_keeps_a_promoted_day(cloud, replacement):
+    table, number, promoted_number = end_promotion(cloud, is_sorted=False)
+    restore_table(table, promoted_number)
+    table.cloud.run_command("table", "remove", "t")
+    if replacement == "add":
+        table.add_files()
+    else:
+        table.run_sql("CREATE TABLE t AS SELECT 1 AS id")
+    assert "ends the promotion" in table.cloud.run_command("table", "restore", "t", "--dataset-version", number).stderr
+    table.delete_file("day=1/a.parquet")
+    table.assert_refresh_fails("now missing or overwritten")
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+def test_restore_to_before_the_delivery_keeps_a_promoted_day(table, is_restored_again):
+    first_number = int(table.refresh_files().stdout)
+    table.put_file("day=4/a.parquet", id=[4])
+    second_number = int(table.refresh_files().stdout)
+    table.optimize_files()
+    table.promote_parts("--partition", "day=4")
+    process = table.cloud.run_command("table", "restore", "t", "--dataset-version", first_number)
+    assert f"ends the promotion of 1 file, such as `{table.prefix}/day=4/a.parquet`" in process.stderr
+    if is_restored_again:
+        restore_table(table, second_number)
+    else:
+        table.refresh_files()
+    table.delete_file("day=4/a.parquet")
+    table.assert_refresh_fails("now missing or overwritten")
+    assert table.run_sql("SELECT id FROM t WHERE day < 4 ORDER BY id") == ["1", "2", "3"]
+
+
+@pytest.mark.parametrize("options", [[], ["--missing-files=fail"]])
+@pytest.mark.parametrize("upkeep", ["none", "sorted", "promoted"])
+def test_refresh_of_a_backup_asks_about_a_later_correction_of_inserted_rows(table, upkeep, options):
+    table.run_sql("INSERT INTO t BY NAME SELECT 4 AS id, 4 AS day")
+    if upkeep != "none":
+        table.optimize_files()
+    if upkeep == "promoted":
+        table.promote_parts("--partition", "day=4")
+    backup, name = copy_catalog(table), f"{table.url}/day=4/a.parquet"
+    table.put_file("day=4/a.parquet", id=[4, 5])
+    table.put_file("day=5/next.parquet", id=[6])
+    assert "next.parquet" not in backup.assert_refresh_fails("day=4/a.parquet` may have replaced", *options)
+    backup.refresh_files("--retire", name)
+    backup.run_sql("DELETE FROM t WHERE day = 4")
+    backup.refresh_files("--accept", name)
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4", "5", "6"]
+
+
+def test_refresh_of_a_backup_asks_about_an_overwritten_file_of_a_day_with_inserted_rows(cloud):
+    table = Table(cloud)
+    for day in (1, 2):
+        table.put_file(f"day={day}/a.parquet", id=[day])
+    table.add_files()
+    table.run_sql("INSERT INTO t BY NAME SELECT 3 AS id, 1 AS day")
+    backup, name = copy_catalog(table), f"{table.url}/day=1/a.parquet"
+    table.put_file("day=1/a.parquet", id=[1, 3])
+    table.put_file("day=2/a.parquet", id=[2, 4])
+    assert "day=2" not in backup.assert_refresh_fails("day=1/a.parquet` may have replaced")
+    backup.refresh_files("--retire", name, "--missing-files=drop")
+    backup.run_sql("DELETE FROM t WHERE day = 1")
+    backup.refresh_files("--accept", name)
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4"]
+
+
+@pytest.mark.parametrize("is_removed_in_backup", [False, True])
+def test_refresh_after_the_restore_of_a_removed_table_in_a_backup_still_asks(table, is_removed_in_backup):
+    number = int(table.refresh_files().stdout)
+    if not is_removed_in_backup:
+        table.cloud.run_command("table", "remove", "t")
+    backup = copy_catalog(table)
+    if is_removed_in_backup:
+        backup.cloud.run_command("table", "remove", "t")
+    restore_table(backup, number)
+    table.put_file("day=2/new.parquet", id=[2, 4])
+    backup.assert_refresh_fails("new.parquet` may have replaced")
+    table.delete_file("day=1/a.parquet")
+    backup.assert_refresh_fails("day=1/a.parquet`; restore them")
+
+
+@pytest.mark.parametrize("option", ["--missing-files=fail", "--missing-files=drop"])
+def test_prescribed_refresh_of_a_backup_asks_about_two_later_deliveries_of_a_day(table, option):
+    backup, moved_table = copy_catalog(table), copy_catalog(table)
+    table.put_file("day=4/old.parquet", id=[4])
+    table.put_file("day=4/new.parquet", id=[4, 5])
+    table.put_file("day=5/next.parquet", id=[6])
+    assert "next.parquet" not in backup.assert_refresh_fails("day=4/old.parquet` overlap other new ones", option)
+    options = [option, f"--accept={table.url}/day=4/new.parquet"]
+    assert "new.parquet" not in backup.assert_refresh_fails("day=4/old.parquet` overlap", "t", *options)
+    backup.refresh_files(*options, f"--retire={table.url}/day=4/old.parquet")
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4", "5", "6"]
+    moved_table.refresh_files()

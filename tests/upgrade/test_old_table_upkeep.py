@@ -314,5 +314,6 @@ SCENARIOS = {
 def test_scenario(load_catalog, name):
     suffix, *steps = SCENARIOS[name]
     catalog = load_catalog(f"version-{suffix}")
+    catalog.is_backup = False
     for run_step, *arguments in steps:
         run_step(catalog, *arguments)

@@ -106,12 +106,34 @@ def test_user_who_may_not_write_the_catalog_reads_tables_results_and_history(loa
 )
 def test_change_that_the_old_release_did_not_see(load_catalog, catalog_format, name, decision, expected_ids):
     catalog = load_catalog(f"version-{catalog_format}-ticks")
+    catalog.is_backup = False
     if decision:
         process = catalog.run_table_command("refresh", name, check=False)
         assert process.returncode == 1 and FIRST_PATH in process.stderr
         catalog.run_table_command(decision[0], name, *decision[1:])
     catalog.run_table_command("refresh", name)
     assert catalog.run_sql(f"SELECT id FROM {name} LIMIT 100") == f"{expected_ids} 12 14 13 11".split()
+
+
+@pytest.mark.parametrize("catalog_format", [2, 3])
+def test_plain_refresh_of_a_backup_keeps_a_day_that_was_promoted_and_overwritten_later(load_catalog, catalog_format):
+    catalog, name = load_catalog(f"version-{catalog_format}-ticks"), "overwritten_unseen"
+    process, url = catalog.run_table_command("refresh", name, check=False), catalog.get_url(f"{name}/{FIRST_PATH}")
+    assert process.returncode == 1 and "may have promoted these files" in process.stderr
+    catalog.run_table_command("promote", name, "--source", url, "--accept", url)
+    catalog.run_table_command("refresh", name, "--retire", url)
+    assert catalog.run_sql(f"FROM {name} LIMIT 100") == catalog.answers["tables"][name]
+
+
+@pytest.mark.parametrize("catalog_format", [1, 2, 3])
+def test_plain_refresh_of_a_backup_asks_about_a_later_correction_and_adds_the_next_day(load_catalog, catalog_format):
+    catalog, path = load_catalog(f"version-{catalog_format}-ticks"), "plain/date=2026-01-05/corrected.parquet"
+    catalog.put_file(path, {"id": [1, 2, 7, 8]})
+    catalog.put_file("plain/date=2026-01-09/next.parquet", {"id": [99]})
+    process = catalog.run_table_command("refresh", "plain", check=False)
+    assert process.returncode == 1 and "corrected.parquet` may have replaced" in process.stderr
+    catalog.run_table_command("refresh", "plain", "--retire", catalog.get_url(path))
+    assert catalog.run_sql("FROM plain LIMIT 100") == [*catalog.answers["tables"]["plain"], "99,,,,2026-01-09"]
 
 
 @pytest.mark.parametrize("catalog_format", [2, 3])

@@ -6,6 +6,7 @@ use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation};
 use coldq_protocol::TaskError;
+use itertools::Itertools;
 
 use crate::{TableFormat, TableLog};
 
@@ -117,15 +118,19 @@ pub enum CatalogError {
     #[error(
         "`table restore` ended the promotion of these files, and they are now missing or overwritten: {}; to keep their \
          rows, restore the files, or the version before that `table restore`. Or remove the rows with `--missing-files \
-         drop`, or with `--accept KEY` for an overwritten file",
-        format_keys(.0)
+         drop` for the missing files, and with `--accept KEY` for each overwritten one",
+        format_all_keys(.0)
     )]
     UnpromotedFilesLost(Vec<String>),
 
+    /// The errors of one listing, of which one's remedy may also answer another.
+    #[error("{}", .0.iter().join(". Also, "))]
+    SeveralRefusals(Vec<CatalogError>),
+
     #[error(
         "the catalog is a copy, and its original may have promoted these files before they were overwritten: {}; keep \
-         their old rows with `coldq table promote`, or replace those with `--accept KEY`. A KEY that ends in `/` names a \
-         directory",
+         a file's old rows with `coldq table promote NAME --source KEY`, or replace those with `--accept KEY`. A KEY that \
+         ends in `/` names a directory",
         format_all_keys(.0)
     )]
     SourcesOverwrittenAfterCopy(Vec<String>),
@@ -138,6 +143,14 @@ pub enum CatalogError {
         format_keys(overlapped_keys)
     )]
     FilesOverlapAfterCopy { added_keys: Vec<String>, overlapped_keys: Vec<String> },
+
+    #[error(
+        "the catalog is a copy, and the new files {} overlap other new ones, which may have replaced them in its original; \
+         skip each outdated file with `--retire KEY`, and add the others with `--accept KEY`. A KEY that ends in `/` names \
+         a directory's new files",
+        format_all_keys(.0)
+    )]
+    NewFilesOverlapAfterCopy(Vec<String>),
 
     #[error(
         "a changed file or column invalidates a part of `table optimize`, but these of its sources are archived: {}; \
@@ -480,6 +493,11 @@ pub enum CatalogError {
 }
 
 impl CatalogError {
+    /// Fails with all of `refusals`, unless there is none.
+    pub(crate) fn combine_refusals(mut refusals: Vec<Self>) -> Result<()> {
+        if refusals.len() > 1 { Err(Self::SeveralRefusals(refusals)) } else { refusals.pop().map_or(Ok(()), Err) }
+    }
+
     pub fn corrupt_file(location: &ObjectLocation, cause: impl Display) -> Self {
         Self::CorruptFile { location: location.clone(), cause: cause.to_string() }
     }

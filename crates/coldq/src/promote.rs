@@ -19,6 +19,9 @@ pub struct PromoteArgs {
     /// Take all parts
     #[arg(long, conflicts_with = "partitions")]
     all: bool,
+    /// Take only the part of this missing, overwritten or archived source, or of each under a key or URL that ends in /
+    #[arg(long = "source", value_name = "KEY", conflicts_with_all = ["partitions", "all"])]
+    source_names: Vec<String>,
     /// Confirm that this file, or each under a key or URL that ends in /, is no second delivery of another one
     #[arg(long = "accept", value_name = "KEY")]
     accepted_names: Vec<String>,
@@ -34,6 +37,8 @@ fn parse_partition(text: &str) -> Result<(String, String), &'static str> {
 pub async fn run_promote_command(catalog: Catalog, args: PromoteArgs) -> Result<()> {
     let selection = if args.all {
         PartSelection::All
+    } else if !args.source_names.is_empty() {
+        PartSelection::NamedSources(args.source_names)
     } else if args.partitions.is_empty() {
         PartSelection::UnreadableSources
     } else {

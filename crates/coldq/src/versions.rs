@@ -102,7 +102,8 @@ fn print_orphaned_parts(restoration: &Restoration) {
         let files = format_count(restoration.unpromoted_keys.len() as u64, "file");
         print_message(&format!(
             "warning: the restore ends the promotion of {files}, such as `{key}`; do not delete, overwrite or archive \
-             those before you run `coldq table promote` again"
+             those before you run `coldq table promote` again. If one is already gone and the restored version lacks it, only \
+             the versions before this restore have its rows"
         ));
     }
     if restoration.has_withdrawn_choice {

@@ -152,8 +152,8 @@ impl Catalog {
             let (objects, files) =
                 futures::try_join!(self.list_table_objects(record, &state), self.load_files(record, &column_indices))?;
             let statistics = files.index_statistics();
-            let mut part_indices = state.select_parts(selection, &objects, &statistics)?;
-            // A refresh names the overwritten sources only once none is missing, so the user has not decided about them yet.
+            let mut part_indices = state.select_parts(&record.url, selection, &objects, &statistics)?;
+            // Beside a missing source, the promotion may be meant for that alone, so an overwritten one must be named.
             let mut sources = state.parts.iter().flat_map(|part| &part.sources);
             if takes_overwritten_sources && sources.all(|indexed| objects.contains_key(&indexed.file.key)) {
                 part_indices = part_indices.into_iter().merge(state.find_overwritten_parts(&objects)).dedup().collect();

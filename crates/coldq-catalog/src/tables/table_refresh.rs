@@ -172,7 +172,8 @@ impl TableRefresh {
         }
         let drops_missing_files = choices.missing_files.is_none() && catalog.drops_missing_files(base, name).await?;
         let obeyed_settings = TableSettings { drops_missing_files, ..settings.clone() };
-        let mut plan = known_state.plan_refresh(url, objects, choices, &obeyed_settings, files.is_some())?;
+        let is_copied = state.has_overwritten_sources(objects) && catalog.is_table_copied(base, name).await?;
+        let mut plan = known_state.plan_refresh(url, objects, choices, &obeyed_settings, files.is_some(), is_copied)?;
         let (new_files, skipped_keys) = describe_objects(url, &plan.new_objects, &mut self.footers, run_graph).await?;
         let mut next = plan.add_files(new_files);
         if listing.candidates.is_some() && snapshot.is_none() {
@@ -217,10 +218,10 @@ impl TableRefresh {
             let missing_ranges = next.list_unknown_ranges(&order, day_column, scan_list)?;
             catalog.read_remembered_ranges(&url.bucket, objects, &mut next, missing_ranges).await?;
         }
-        let counts_ambiguous_days = choices.missing_files == Some(MissingFiles::Fail);
-        // Formats 1 to 3 have no promotions, and the refresh that converts such a table asks its own questions.
-        let checks_copy = counts_ambiguous_days || previous.is_some_and(|record| !record.upgrade.needs_conversion());
-        if checks_copy
+        // The `drop` of a refresh replaces its `fail` after a refusal, and must not end the other questions.
+        let counts_ambiguous_days =
+            choices.missing_files.is_some_and(|choice| choice == MissingFiles::Fail || !context.stores_choices);
+        if previous.is_some()
             && plan.decisions.has_unconfirmed_files()
             && snapshot.is_none()
             && catalog.is_table_copied(base, name).await?

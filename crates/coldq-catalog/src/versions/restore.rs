@@ -76,49 +76,61 @@ impl Catalog {
         Ok(Arc::new(record))
     }
 
-    /// Marks the base files of `table` that a promotion has retired in `current`, and returns their keys.
+    /// Marks the files that a promotion has retired in one of `later_tables`. Returns the keys of those whose
+    /// promotion `table` ends.
     async fn mark_unpromoted_files(
         &self,
         table: &mut Arc<TableRecord>,
-        current: &Arc<TableRecord>,
+        later_tables: &[Arc<TableRecord>],
     ) -> Result<Vec<String>> {
-        let current = self.convert_table(current).await?;
-        let current_state = self.load_files(&current, &[]).await?.load_state().await?;
-        let mut state = self.load_files(table, &[]).await?.load_state().await?;
-        let keys = state.mark_unpromoted_files(&current_state);
-        if !state.list_unpromoted_files().is_empty() {
+        let later_tables = later_tables.iter().filter(|later| !later.settings.state_names.is_empty()).collect_vec();
+        if later_tables.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut state, mut keys) = (self.load_files(table, &[]).await?.load_state().await?, Vec::new());
+        for later in later_tables {
+            let load_state =
+                async { self.load_files(&*self.convert_table(later).await?, &[]).await?.load_state().await };
+            match load_state.await {
+                // A restore also repairs a table whose latest state is damaged.
+                Err(CatalogError::CorruptRecord(_)) => {}
+                Err(CatalogError::Store(error)) if error.kind == CloudErrorKind::NotFound => {}
+                later_state => keys.extend(state.mark_unpromoted_files(&later_state?)),
+            }
+        }
+        if !state.list_stored_marks().is_empty() {
             let state_names = self.store_state(&state, &table.settings.state_names).await?;
             Arc::make_mut(table).settings.state_names = state_names;
         }
-        Ok(keys)
+        Ok(keys.into_iter().sorted().dedup().collect())
     }
 
-    /// Returns table `name` in the last version after `number`, up to `base`, that has it.
-    async fn find_last_table(
-        &self,
-        base: &DatasetVersion,
-        name: &str,
-        number: u64,
-    ) -> Result<Option<Arc<TableRecord>>> {
+    /// Returns table `name` in `base`, and in each version after `number` whose successor removes it or gives it another
+    /// URL, newest first. Any other successor keeps its promotions, or marks their files.
+    async fn list_later_tables(&self, base: &DatasetVersion, name: &str, number: u64) -> Result<Vec<Arc<TableRecord>>> {
         let mut versions = std::pin::pin!(self.stream_history(base.clone(), number + 1));
+        let (mut tables, mut successor_url) = (Vec::new(), None);
         loop {
             match versions.try_next().await {
-                Ok(Some(version)) if version.find_table(name).is_none() => {}
-                Ok(version) => return Ok(version.and_then(|version| version.find_table(name).cloned())),
+                Ok(Some(version)) => {
+                    let table = version.find_table(name);
+                    tables.extend(table.filter(|table| successor_url.as_ref() != Some(&table.url)).cloned());
+                    successor_url = table.map(|table| table.url.clone());
+                }
                 Err(error @ CatalogError::Store(_)) => return Err(error),
                 // A damaged record of a later version must not prevent a restore.
-                Err(_) => return Ok(None),
+                Ok(None) | Err(_) => return Ok(tables),
             }
         }
     }
 
-    /// Returns the record that restores `table`. `current` is the table in the latest version, and `last` is the result of
-    /// [`Self::find_last_table`].
+    /// Returns the record that restores `table`. `current` is the table in the latest version, and `later_tables` is the
+    /// result of [`Self::list_later_tables`].
     async fn prepare_table(
         &self,
         table: &Arc<TableRecord>,
         current: Option<&Arc<TableRecord>>,
-        last: Option<&Arc<TableRecord>>,
+        later_tables: &[Arc<TableRecord>],
     ) -> Result<(Arc<TableRecord>, Restoration)> {
         if table.snapshot.is_some() {
             return Ok((self.pin_scan_list(table).await?, Restoration::default()));
@@ -131,14 +143,7 @@ impl Catalog {
         }
         let (mut table, mut restoration) =
             self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current).await?;
-        if let Some(last) = last.filter(|last| !last.settings.state_names.is_empty()) {
-            restoration.unpromoted_keys = match self.mark_unpromoted_files(&mut table, last).await {
-                // A restore also repairs a table whose latest state is damaged.
-                Err(CatalogError::CorruptRecord(_)) => Vec::new(),
-                Err(CatalogError::Store(error)) if error.kind == CloudErrorKind::NotFound => Vec::new(),
-                keys => keys?,
-            };
-        }
+        restoration.unpromoted_keys = self.mark_unpromoted_files(&mut table, later_tables).await?;
         if !restoration.unpromoted_keys.is_empty() {
             // The promotion has allowed the user to delete those files.
             restoration.has_withdrawn_choice |=
@@ -161,18 +166,17 @@ impl Catalog {
         }
         let (name, table) =
             source.tables.iter().find(|(other, _)| other.eq_ignore_ascii_case(name)).ok_or_else(not_found)?;
-        let last = Box::pin(self.find_last_table(&base, name, number)).await?;
-        let table = Box::pin(self.prepare_table(table, base.find_table(name), last.as_ref())).await;
+        let later_tables = Box::pin(self.list_later_tables(&base, name, number)).await?;
+        let table = Box::pin(self.prepare_table(table, base.find_table(name), &later_tables)).await;
         if table.is_err() {
             // If the version has expired meanwhile, that is the cause.
             self.load_version(Some(number)).await?;
         }
         let (mut table, restoration) = table?;
-        let keeps_missing_files = match base.find_table(name) {
-            Some(_) => !self.drops_missing_files(&base, name).await?,
-            None => last.is_some_and(|last| !last.settings.drops_missing_files),
-        };
-        if keeps_missing_files {
+        let is_copied = self.is_table_copied(&base, name).await?;
+        if is_copied
+            || base.find_table(name).or(later_tables.first()).is_some_and(|last| !last.settings.drops_missing_files)
+        {
             // A choice that was withdrawn or is suspended must not let a later refresh remove rows.
             Arc::make_mut(&mut table).settings.drops_missing_files = false;
         }
@@ -184,7 +188,7 @@ impl Catalog {
             };
             self.store_release_barrier(barrier_number).await?;
         }
-        let (table, is_copied) = (&table, self.is_table_copied(&base, name).await?);
+        let table = &table;
         let edit_version = async |mut version: DatasetVersion| {
             source.check_fields_are_known()?;
             if number < version.first_retained_number {

@@ -63,7 +63,7 @@ pub struct TableState {
     pub(crate) parts: Vec<Part>,
     pub(crate) promoted_parts: Vec<PromotedPart>,
     pub(crate) remembered_files: Vec<RememberedFiles>,
-    /// The files whose promotion a restore has ended. Only those that are still base files count, and are stored.
+    /// The files whose promotion a restore has ended. One that is no base file may become one at the next refresh.
     pub(crate) unpromoted_files: Vec<RememberedFile>,
 }
 

@@ -8,10 +8,11 @@ use arrow::compute::kernels::cmp::lt_eq;
 use arrow::compute::{and_kleene, cast};
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, MILLISECONDS_IN_DAY, NANOSECONDS_IN_DAY, SECONDS_IN_DAY};
-use coldq_aws::{ObjectSummary, StorageClass};
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use itertools::Itertools;
 
-use super::remembered_files::RememberedFile;
+use super::named_files::NamedFiles;
+use super::remembered_files::{FileVersion, RememberedFile};
 use super::{FileStatistics, Part, PositionKeys, PromotedPart, RememberedFiles, TableState, iterate_keys};
 use crate::columns::hive::format_directory;
 use crate::{CatalogError, ColumnStatistics, DataFile, IndexedFile, Result, TableColumn};
@@ -21,6 +22,8 @@ use crate::{CatalogError, ColumnStatistics, DataFile, IndexedFile, Result, Table
 pub enum PartSelection {
     /// Those with a missing or archived source.
     UnreadableSources,
+    /// Those with a missing, overwritten or archived source that one of these keys, URLs or directories names.
+    NamedSources(Vec<String>),
     /// Those that may have rows in one of the partitions, each given by the name of a column and the text of a value.
     Partitions(Vec<(String, String)>),
     All,
@@ -99,6 +102,7 @@ impl TableState {
     /// Returns the indices of the parts in `selection`. `objects` has the current object of each base file that exists.
     pub(crate) fn select_parts(
         &self,
+        url: &ObjectLocation,
         selection: &PartSelection,
         objects: &HashMap<String, ObjectSummary>,
         statistics: &FileStatistics,
@@ -108,6 +112,14 @@ impl TableState {
         let keys: HashSet<&str> = match selection {
             PartSelection::UnreadableSources => {
                 return Ok(self.parts.iter().positions(|part| !iterate_keys(&part.sources).all(is_readable)).collect());
+            }
+            PartSelection::NamedSources(names) => {
+                let names = NamedFiles::new(url, names, self.iterate_known_keys())?;
+                let is_selected = |IndexedFile { file, .. }: &IndexedFile| {
+                    names.find_match(&file.key).is_some()
+                        && !(is_readable(&file.key) && objects[&file.key].etag == file.etag)
+                };
+                return Ok(self.parts.iter().positions(|part| part.sources.iter().any(is_selected)).collect());
             }
             PartSelection::Partitions(partitions) => {
                 let find_files = |(name, text): &(String, String)| match statistics.find_partition_files(name, text)? {
@@ -136,17 +148,40 @@ impl TableState {
         self.iterate_listed_files().filter(|file| versions.contains(&file.get_version())).collect()
     }
 
-    /// Marks the base files that a promotion has retired in `later`, and returns their keys. It also keeps the marks of `later`.
+    /// Returns those of `versions` that are base files, or that the table has never had, so that a refresh may add them.
+    fn select_needed_files<'a>(&self, versions: impl Iterator<Item = FileVersion<'a>>) -> Vec<FileVersion<'a>> {
+        let mut versions = versions.sorted().dedup().collect_vec();
+        if !versions.is_empty() {
+            let mut former_versions: HashSet<_> =
+                self.iterate_remembered_files().map(RememberedFile::get_version).collect();
+            self.iterate_listed_files().for_each(|file| _ = former_versions.remove(&file.get_version()));
+            versions.retain(|version| !former_versions.contains(version));
+        }
+        versions
+    }
+
+    pub(crate) fn list_stored_marks(&self) -> Vec<FileVersion<'_>> {
+        self.select_needed_files(self.unpromoted_files.iter().map(RememberedFile::get_version))
+    }
+
+    /// Keeps only the marks of base files.
+    pub(super) fn remove_unlisted_marks(&mut self) {
+        let files = self.list_unpromoted_files().into_iter();
+        self.unpromoted_files = files.map(|file| RememberedFile::new(&file.key, &file.etag, false)).collect();
+    }
+
+    /// Marks the files that a promotion has retired in `later`, and returns the keys of those that this state needs. It
+    /// also keeps the marks of `later`.
     pub(crate) fn mark_unpromoted_files(&mut self, later: &Self) -> Vec<String> {
         // A part without columns only describes the files that a `DELETE` has retired.
         let parts = later.promoted_parts.iter().filter(|part| !part.columns.is_empty());
-        let mut versions: HashSet<_> =
-            parts.flat_map(|part| &part.sources).map(|indexed| indexed.file.get_version()).collect();
+        let sources = parts.flat_map(|part| &part.sources).map(|indexed| &indexed.file);
+        let mut versions: HashSet<_> = sources.filter(|file| !file.is_written()).map(DataFile::get_version).collect();
         later.iterate_listed_files().for_each(|file| _ = versions.remove(&file.get_version()));
-        let files = self.iterate_listed_files().filter(|file| versions.contains(&file.get_version()));
-        let files = files.map(|file| RememberedFile::new(&file.key, &file.etag, false)).collect_vec();
-        let keys = files.iter().map(|file| file.key.clone()).collect();
-        self.unpromoted_files.extend(files.into_iter().chain(later.unpromoted_files.iter().cloned()));
+        let versions = self.select_needed_files(versions.into_iter());
+        let keys = versions.iter().map(|&(key, _)| key.to_owned()).collect();
+        self.unpromoted_files.extend(versions.into_iter().map(|(key, etag)| RememberedFile::new(key, etag, false)));
+        self.unpromoted_files.extend_from_slice(&later.unpromoted_files);
         keys
     }
 

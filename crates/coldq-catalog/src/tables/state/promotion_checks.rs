@@ -53,6 +53,12 @@ impl TableState {
             .list_ambiguous_names()
     }
 
+    /// Returns the keys that a promotion's options may name. The same command must succeed again after it has retired them.
+    pub(super) fn iterate_known_keys(&self) -> impl Iterator<Item = &str> + Clone {
+        let keys = self.iterate_listed_files().map(|file| file.key.as_str());
+        keys.chain(self.iterate_remembered_files().map(|file| file.key.as_str()))
+    }
+
     /// Returns the listed sources of the parts at `part_indices` that may be several deliveries of the same rows, without
     /// those in `accepted_names`.
     pub(crate) fn group_similar_sources(
@@ -61,10 +67,8 @@ impl TableState {
         part_indices: &[usize],
         accepted_names: &[String],
     ) -> Result<Vec<SimilarSources<'_>>> {
-        // The same command must succeed again after its files were retired.
-        let keys = self.iterate_listed_files().map(|file| file.key.as_str());
-        let keys = keys.chain(self.iterate_remembered_files().map(|file| file.key.as_str()));
-        let (accepted_names, mut groups) = (NamedFiles::new(url, accepted_names, keys)?, Vec::new());
+        let (accepted_names, mut groups) =
+            (NamedFiles::new(url, accepted_names, self.iterate_known_keys())?, Vec::new());
         for part in part_indices.iter().map(|&index| &self.parts[index]) {
             let files = part.sources.iter().map(|indexed| &indexed.file);
             let files = files.filter(|file| {
@@ -207,7 +211,7 @@ impl TableState {
         let directories = self.list_source_directories(part_indices);
         let is_candidate = |ObjectSummary { key, .. }: &&ObjectSummary| match selection {
             // The remedy for a refused refresh must not need a refresh.
-            PartSelection::UnreadableSources => false,
+            PartSelection::UnreadableSources | PartSelection::NamedSources(_) => false,
             PartSelection::Partitions(partitions) => {
                 directories.contains(get_directory(key))
                     || partitions.iter().any(|partition| is_excluded(key, partition) != Some(true))

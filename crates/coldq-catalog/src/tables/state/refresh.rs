@@ -54,7 +54,7 @@ pub(crate) struct PlannedRefresh<'a> {
 
 impl TableState {
     /// `objects` is the listing of `url`, and `settings` are the table's. Without `reuses_indexes`, the footers of all
-    /// files are read again.
+    /// files are read again. With `is_copied`, an overwritten source of a part needs a decision.
     pub(crate) fn plan_refresh<'a>(
         &self,
         url: &ObjectLocation,
@@ -62,6 +62,7 @@ impl TableState {
         choices: &RefreshChoices,
         settings: &TableSettings,
         reuses_indexes: bool,
+        is_copied: bool,
     ) -> Result<PlannedRefresh<'a>> {
         let listed_keys = objects.iter().map(|object| object.key.as_str());
         let retired_names = NamedFiles::new(url, &choices.retired_names, listed_keys.clone())?;
@@ -138,21 +139,8 @@ impl TableState {
         let kept_keys: HashSet<&str> = kept_keys.collect();
         let removed_files = self.iterate_listed_files().filter(|file| !kept_keys.contains(file.key.as_str()));
         decisions.removed_keys = removed_files.filter(|file| file.row_count > 0).map(|file| file.key.clone()).collect();
-        let overwritten_keys =
-            decisions.removed_keys.iter().filter(|key| decisions.skipped_files.contains_key(&***key));
-        let overwritten_keys = overwritten_keys.cloned().collect_vec();
-        if !may_remove_rows && !overwritten_keys.is_empty() {
-            return Err(CatalogError::RetirementRemovesRows(overwritten_keys));
-        } else if !may_remove_rows && (choices.missing_files.is_some() || !settings.drops_missing_files) {
-            self.check_sources_exist(&kept_keys, &kept_objects)?;
-            let keys = self.list_unpromoted_files().into_iter().filter(|file| file.row_count > 0).map(|file| &file.key);
-            let is_lost =
-                |key: &&String| !kept_keys.contains(key.as_str()) || decisions.unconfirmed_keys.contains(key.as_str());
-            let lost_keys = keys.filter(is_lost).cloned().collect_vec();
-            if !lost_keys.is_empty() {
-                return Err(CatalogError::UnpromotedFilesLost(lost_keys));
-            }
-        }
+        let keeps_sources = !may_remove_rows && (choices.missing_files.is_some() || !settings.drops_missing_files);
+        self.check_removed_rows(&decisions, kept_keys, &kept_objects, keeps_sources, is_copied)?;
         let archived_objects = new_objects.iter().filter(|object| object.storage_class == StorageClass::Archived);
         let archived_files = archived_objects.map(|object| (object.key.as_str(), object.size));
         refuse_archived_sources(archived_files.clone().map(|(key, _)| key).filter(|key| outdated_keys.contains(key)))?;
@@ -167,17 +155,44 @@ impl TableState {
         Ok(PlannedRefresh { state, new_objects, decisions, bitmaps })
     }
 
-    /// Fails if a listed source of a part has none of `keys`. `objects` are those that stay or become base files.
-    fn check_sources_exist(&self, keys: &HashSet<&str>, objects: &[&ObjectSummary]) -> Result<()> {
+    /// Fails with one error for all files whose rows need a decision to be removed, since `--missing-files drop` answers
+    /// several of the questions at once. `objects` stay or become base files, and `kept_keys` also has those of moved files.
+    fn check_removed_rows<'a>(
+        &'a self,
+        decisions: &'a PendingDecisions<'_>,
+        mut kept_keys: HashSet<&'a str>,
+        objects: &[&ObjectSummary],
+        keeps_sources: bool,
+        is_copied: bool,
+    ) -> Result<()> {
+        let list_keys = |files: &[&DataFile]| files.iter().map(|file| file.key.clone()).sorted().collect_vec();
         let sources = self.parts.iter().flat_map(|part| &part.sources).map(|indexed| &indexed.file);
-        let missing_files = sources.filter(|file| !keys.contains(&*file.key) && !file.is_written()).collect_vec();
-        if missing_files.is_empty() {
-            return Ok(());
+        let is_overwritten = |file: &&DataFile| file.row_count > 0 && decisions.unconfirmed_keys.contains(&*file.key);
+        let mut refusals = Vec::new();
+
+        // Each refusal adds its files to `kept_keys`, so that no later one names them as missing.
+        let skipped_keys = decisions.removed_keys.iter().filter(|key| decisions.skipped_files.contains_key(&***key));
+        if !decisions.may_remove_rows && skipped_keys.clone().next().is_some() {
+            refusals.push(CatalogError::RetirementRemovesRows(skipped_keys.clone().cloned().collect()));
+            kept_keys.extend(skipped_keys.map(String::as_str));
         }
-        Err(CatalogError::SourcesMissing {
-            missing_keys: missing_files.iter().map(|file| file.key.clone()).sorted().collect(),
-            related_keys: list_related_keys(&missing_files, objects.iter().copied()),
-        })
+        let files = sources.clone().filter(|file| !kept_keys.contains(&*file.key) && !file.is_written()).collect_vec();
+        if keeps_sources && !files.is_empty() {
+            let related_keys = list_related_keys(&files, objects.iter().copied());
+            refusals.push(CatalogError::SourcesMissing { missing_keys: list_keys(&files), related_keys });
+            kept_keys.extend(files.iter().map(|file| file.key.as_str()));
+        }
+        let is_dropped = |file: &&DataFile| file.row_count > 0 && !kept_keys.contains(&*file.key);
+        let mut files = self.list_unpromoted_files();
+        files.retain(|file| is_overwritten(file) || is_dropped(file) && !decisions.may_remove_rows);
+        if !files.is_empty() {
+            refusals.push(CatalogError::UnpromotedFilesLost(list_keys(&files)));
+        }
+        let files = sources.filter(is_overwritten).collect_vec();
+        if is_copied && !files.is_empty() {
+            refusals.push(CatalogError::SourcesOverwrittenAfterCopy(list_keys(&files)));
+        }
+        CatalogError::combine_refusals(refusals)
     }
 
     /// Drops the parts that are invalid or have a damaged file. Fails if the scan list would gain an archived file, or
@@ -225,6 +240,7 @@ impl PlannedRefresh<'_> {
         state.base_files.extend(files);
         state.sort_base_files();
         state.end_superseded_retirements();
+        state.remove_unlisted_marks();
         state
     }
 }

@@ -254,8 +254,8 @@ impl TableState {
         for group in &self.remembered_files {
             entries.push(StateMessage { remembered_files: vec![group.clone()], ..StateMessage::default() });
         }
-        for file in self.list_unpromoted_files() {
-            let unpromoted_files = vec![RememberedFile::new(&file.key, &file.etag, false)];
+        for (key, etag) in self.list_stored_marks() {
+            let unpromoted_files = vec![RememberedFile::new(key, etag, false)];
             entries.push(StateMessage { unpromoted_files, ..StateMessage::default() });
         }
         for PromotedPart { file_keys, position_key, sources, order, columns } in &self.promoted_parts {

@@ -198,7 +198,7 @@ impl Model {
     fn compute_refresh(&self, objects: &[ObjectSummary], choices: &RefreshChoices) -> Result<TableState> {
         let (url, settings) =
             (ObjectLocation::new("bucket", ""), TableSettings { has_deletions: true, ..Default::default() });
-        let mut plan = self.state.plan_refresh(&url, objects, choices, &settings, !self.rereads_footers)?;
+        let mut plan = self.state.plan_refresh(&url, objects, choices, &settings, !self.rereads_footers, false)?;
         let read_footer = |object: &&ObjectSummary| {
             assert_ne!(object.storage_class, StorageClass::Archived);
             let mut indexed = self.contents[&object.etag].0.clone();
@@ -267,7 +267,7 @@ impl Model {
         let archived_files = archived_objects.map(|object| (object.key.clone(), object.etag.clone()));
         let archived_sources = archived_files.filter(|file| sources.contains(file)).collect_vec();
 
-        let state = self.compute_refresh(objects, choices).inspect_err(|error| match error {
+        let check_error = |error: &CatalogError| match error {
             CatalogError::SourcesMissing { .. } => assert!(lacks_source),
             CatalogError::RetiredRowsReturned { .. } => assert!(repeats_file),
             CatalogError::SourcesArchived(_) => assert!(!archived_sources.is_empty()),
@@ -281,6 +281,10 @@ impl Model {
             | CatalogError::PromotedTypeChanged(_)
             | CatalogError::SchemaConflict(_) => {}
             _ => panic!("{error}"),
+        };
+        let state = self.compute_refresh(objects, choices).inspect_err(|error| match error {
+            CatalogError::SeveralRefusals(errors) => errors.iter().for_each(check_error),
+            error => check_error(error),
         })?;
         assert!(!lacks_source && !repeats_file);
         assert!(list_versions(&state.compute_scan_list()).iter().all(|file| !archived_sources.contains(file)));
@@ -378,7 +382,7 @@ impl Model {
         let written_objects = self.written_files.iter().map(|(key, _)| (key.clone(), ObjectSummary::default()));
         let objects = self.objects.clone().into_iter().chain(written_objects).collect();
         let (mut state, statistics) = (self.state.clone(), self.compute_statistics(&self.state));
-        let part_indices = state.select_parts(selection, &objects, &statistics)?;
+        let part_indices = state.select_parts(&ObjectLocation::new("bucket", ""), selection, &objects, &statistics)?;
         for part in part_indices.iter().map(|&index| &state.parts[index]) {
             list_versions(&part.sources).into_iter().for_each(|source| self.retire_file(source));
             self.written_files.extend(list_versions(&part.files));
