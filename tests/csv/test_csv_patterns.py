@@ -114,6 +114,23 @@ def test_malformed_file_fails_only_the_queries_that_read_it(files, malformed_day
         assert process.returncode == 1 and f"day={malformed_day}/{name}" in process.stderr
 
 
+@pytest.mark.parametrize("option", ["columns = {'fee': 'INT', 'note': 'VARCHAR'}", "types = {'note': 'VARCHAR'}"])
+def test_excluded_malformed_file_is_ignored_beside_an_empty_declared_column(files, option):
+    for day in range(10, 15):
+        files.put_text(f"day={day}/t.csv", "fee,note\n9,\n10,\n" + ('11,"cut' if day == 14 else ""))
+    sql = f"SELECT max(fee) AS fee FROM read_csv('{files.url}*/t.csv', {option}) WHERE day = 11"
+    assert files.cloud.run_query(sql).table.to_pylist() == [{"fee": 10}]
+
+
+@pytest.mark.parametrize("text", ["NaN", "nan", "-inf"])
+def test_column_whose_sample_has_no_finite_number_is_numeric(files, text):
+    sampled_days = [10 + index * 39 // 7 for index in range(8)]
+    for day in range(10, 50):
+        files.put_text(f"day={day}/t.csv", "id,fee\n" + (f"1,{text}\n" if day in sampled_days else "1,9\n2,10\n"))
+    sql = f"SELECT max(fee) AS fee FROM '{files.url}*/t.csv' WHERE day = 11"
+    assert files.cloud.run_query(sql).table.to_pylist() == [{"fee": 10.0}]
+
+
 def test_malformed_file_that_alone_has_values_in_a_column_does_not_make_it_text(files):
     sampled_days = [10 + index * 39 // 7 for index in range(8)]
     for day in range(10, 50):

@@ -22,7 +22,7 @@ use futures::{TryStreamExt, stream};
 use itertools::Itertools;
 
 use crate::files::{CsvFile, fetch_chunks, list_files, refuse_archived_files};
-use crate::format::Format;
+use crate::format::{Format, Notation};
 use crate::inference::{Sample, check_structure, infer_format, list_filled_fields};
 use crate::partitions::{add_partition_columns, is_partition_filter, select_ranges};
 use crate::ranges::{FileRange, TextStatistics};
@@ -98,13 +98,14 @@ fn infer_sampled_format(options: &CsvOptions, samples: &[FileSample]) -> Result<
     )
 }
 
-/// Returns true if a column of `format` is text, and has no value in `samples`.
+/// Returns true if a column of `format` is inferred to be text, and has no value in `samples`.
 fn has_empty_text_column(format: &Format, samples: &[FileSample]) -> Result<bool> {
     let mut filled_indices = HashSet::new();
     for FileSample { file, reader, .. } in samples {
         filled_indices.extend(list_filled_fields(&format.layout, Sample::new(&file.location.to_string(), reader))?);
     }
-    Ok(format.columns.iter().any(|column| column.data_type == VARCHAR && !filled_indices.contains(&column.field_index)))
+    let mut inferred_columns = format.columns.iter().filter(|column| column.notation != Notation::Declared);
+    Ok(inferred_columns.any(|column| column.data_type == VARCHAR && !filled_indices.contains(&column.field_index)))
 }
 
 fn compute_statistics(samples: &[FileSample]) -> TextStatistics {

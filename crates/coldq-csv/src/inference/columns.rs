@@ -205,9 +205,10 @@ fn cast_to_decimals(texts: &StringArray) -> Option<ArrayRef> {
 
 /// Returns `None` unless all `texts` are valid values of one kind. Fails if no type holds them all.
 fn cast_texts(texts: &StringArray) -> Result<Option<ArrayRef>> {
-    // NAN and INF are also symbols.
-    let has_digits = texts.value_data().iter().any(u8::is_ascii_digit);
-    let mut patterns = TYPE_PATTERNS.iter().filter(|(data_type, _)| has_digits || !data_type.is_floating());
+    // NAN and INF are also symbols, and Nan is a name.
+    let has_number = texts.value_data().iter().any(u8::is_ascii_digit)
+        || texts.iter().flatten().any(|text| matches!(text.trim_start_matches('-'), "NaN" | "nan" | "inf"));
+    let mut patterns = TYPE_PATTERNS.iter().filter(|(data_type, _)| has_number || !data_type.is_floating());
     let Some((data_type, _)) = patterns.find(|(_, pattern)| matches_all(pattern, texts)) else { return Ok(None) };
     if has_textual_reading(texts, data_type) {
         return Ok(None);
