@@ -28,3 +28,12 @@ A column of a catalog table, an export or a saved result has only its type, and 
 
 A selected or stored value still fails beside a year above 2262, which no `TIMESTAMP_NS` holds. Running the plan with microseconds would accept the stored one,
 but `typeof` and `DESCRIBE` would then depend on the digits. That was not built.
+
+## Other finds of this cause
+
+The model that tested analysts' use found two more. Their tests are in the same file.
+
+- ANA6: with the unit `ns` and a selected `$1`, `ts < $1 AND ts < $1::TIMESTAMP_NS` read both as local time. Both had one source in the binding with nanoseconds, and only the cast had it in the other.
+  A source that gains conversions must now also agree with the parameters' choices, so the statement is refused.
+- ANA8: `series` and `series.values`, or a Polars series, were five hours apart for the unit `ns`, since only a `pandas.Timestamp` was recognized. All three are now.
+  The cost: outside UTC, such NumPy and Polars values were local time in 75d8752, and are UTC now. DuckDB is no reference here: it binds a `datetime64[ns]` as a `BIGINT`, and refuses a series.

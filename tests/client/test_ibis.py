@@ -357,3 +357,30 @@ def test_scalar_time_that_python_cannot_hold_is_refused(backend, value):
 def test_create_table_returns_its_own_rows_beside_a_temporary_table(backend):
     assert backend.create_table("Hidden", {"a": [1, 2]}, temp=True).a.to_list() == [1, 2]
     assert backend.create_table("hidden", {"a": [7]}).a.to_list() == [7]
+
+
+@pytest.mark.parametrize("time_zone", ["UTC", "America/New_York"])
+def test_fetched_start_of_a_bar_selects_that_bar(backend, time_zone):
+    ticks = backend.sql(
+        "SELECT (TIMESTAMPTZ '2026-01-05 14:30Z' + to_minutes(i))::TIMESTAMPTZ_NS AS ts, i FROM range(390) r(i)"
+    )
+    for start in [ticks.ts.truncate("m"), ticks.ts.bucket(minutes=5)]:
+        bars = ticks.mutate(start=start)
+        first_start = bars.start.min().execute(time_zone=time_zone)
+        assert bars.filter(bars.start == first_start).i.min().execute(time_zone=time_zone) == 0
+        assert first_start.hour == ticks.ts.min().hour().execute(time_zone=time_zone)
+        assert (first_start.tzinfo is None) == (time_zone == "UTC")
+
+
+def test_zoned_frame_keeps_its_nanoseconds(backend):
+    frame = pandas.DataFrame({"ts": [TIMESTAMP, None]})
+    table = backend.create_table("nanosecond_ticks", frame)
+    backend.insert("nanosecond_ticks", frame)
+    assert table.semi_join(ibis.memtable(frame), "ts").ts.to_list() == [TIMESTAMP] * 2
+
+
+def test_nanoseconds_of_a_frame_are_not_inserted_as_microseconds(backend):
+    table = backend.create_table("microsecond_ticks", pandas.DataFrame({"ts": [TIMESTAMP.floor("us")]}))
+    with pytest.raises(ibis.common.exceptions.IbisInputError, match="has nanoseconds"):
+        backend.insert("microsecond_ticks", pandas.DataFrame({"ts": [TIMESTAMP]}))
+    assert table.count().execute() == 1

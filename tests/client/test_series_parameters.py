@@ -100,6 +100,21 @@ def test_naive_timestamps_in_a_series_have_the_zone_of_single_ones(connection):
     assert rows == [(time.value,) for time in times]
 
 
+@pytest.mark.parametrize("time", [NAIVE_TIME.as_unit("us"), NAIVE_TIME.as_unit("ns"), NAIVE_TIME + pandas.Timedelta(1)])
+def test_naive_timestamps_of_numpy_and_polars_have_the_zone_of_those_of_pandas(connection, time):
+    series = pandas.Series([time])
+    for source, params in [
+        ("$1", [series.to_numpy()[0]]),
+        ("$1", series.to_numpy()),
+        ("$1", pl.from_pandas(series)),
+        ("$1[1]", [series.to_numpy()]),
+        ("$1[1]", [pl.from_pandas(series)]),
+        ("$1[1]", [pl.from_pandas(series).to_frame("ts")]),
+    ]:
+        result = connection.sql(f"SELECT epoch_ns({source}::TIMESTAMPTZ_NS)", params, time_zone="America/New_York")
+        assert result.to_rows() == [(time.value,)], params
+
+
 def test_arrow_timestamp_in_nanoseconds_is_local_time(connection):
     value = pa.scalar(NAIVE_TIME, pa.timestamp("ns"))
     result = connection.sql("SELECT epoch_ns(?::TIMESTAMPTZ_NS)", [value], time_zone="America/New_York")
@@ -194,3 +209,9 @@ def test_variable_that_is_read_with_and_without_a_cast_to_nanoseconds_is_refused
     sql = "SELECT getvariable('p')::TIMESTAMPTZ_NS, getvariable('p')::TIMESTAMP_NS::TIMESTAMPTZ_NS"
     with pytest.raises(coldq.Error, match="give it a time zone"):
         connection.sql(sql, time_zone="America/New_York")
+
+
+def test_selected_parameter_that_is_read_with_and_without_a_cast_to_nanoseconds_is_refused(coldq, connection):
+    sql = f"SELECT count(*), $1 FROM ({ZONED_ROWS_SQL}) WHERE ts < $1 AND ts < $1::TIMESTAMP_NS"
+    with pytest.raises(coldq.Error, match="give it a time zone"):
+        connection.sql(sql, [NAIVE_TIME.as_unit("ns")], time_zone="America/New_York")

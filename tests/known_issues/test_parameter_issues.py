@@ -2,10 +2,13 @@
 
 import subprocess
 import sys
+from contextlib import ExitStack
 
+import pandas
 import pytest
 
 from harness.process import build_environment
+from tests.client.test_flight_sql import Server
 from tests.support.client_fixtures import package_path  # noqa: F401
 
 SCRIPT = """import coldq
@@ -49,3 +52,13 @@ def test_selected_naive_timestamp_does_not_depend_on_its_unit(cloud, package_pat
     assert microsecond_rows.startswith("[(")
     if microsecond_rows != nanosecond_rows:
         pytest.fail(nanosecond_rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the driver cuts the parameter before it sends it")
+def test_adbc_parameter_keeps_its_nanoseconds(cloud):
+    time, command = pandas.Timestamp("2026-01-05 14:30:00.118603856Z"), [cloud.binary_path, "serve", "--port=0"]
+    environment = build_environment(cloud.variables)
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process, ExitStack() as stack:
+        stack.callback(process.kill)
+        rows = Server(process, stack).open_cursor().execute("SELECT epoch_ns(?)", [time]).fetchall()
+    assert rows == [(time.value,)]

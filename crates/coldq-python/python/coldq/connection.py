@@ -122,13 +122,15 @@ class Connection:
         numbered_values = {str(number): value for number, value in enumerate(positional_values, 1)}
         values = {**numbered_values, **named_values}
         columns = {name: convert_parameter(f"${name}", value) for name, value in values.items()}
+        # The elements of a Polars series have become Arrow values.
+        origins = dict.fromkeys(values, params) if is_instance(params, "Series", ["polars"]) else values
         statement = _native.Statement(
             text,
             replace(self._settings.apply_options(options), has_own_time_zone=bool(options.get("time_zone"))),
             [columns[number] for number in numbered_values],
             {name: columns[name] for name in named_values},
             {name: convert_table(name, table) for name, table in (tables or {}).items()},
-            [name for name, value in values.items() if has_naive_nanoseconds(value, columns[name].field(0).type)],
+            [name for name, value in origins.items() if has_naive_nanoseconds(value, columns[name].field(0).type)],
         )
         # Another thread may have called `close` during the conversions, and so have ended the statement's transaction.
         self._check_is_open()

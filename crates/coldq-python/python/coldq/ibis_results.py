@@ -23,7 +23,8 @@ def choose_type(actual: pa.DataType, inferred: pa.DataType) -> pa.DataType:
     if pa.types.is_floating(inferred) and pa.types.is_float64(actual):
         return actual
     if pa.types.is_timestamp(inferred) and pa.types.is_timestamp(actual):
-        return pa.timestamp(actual.unit, inferred.tz)
+        # Ibis infers no zone for `truncate`. As a literal, the naive UTC time would be read in the session's zone.
+        return pa.timestamp(actual.unit, inferred.tz or (None if actual.tz == "UTC" else actual.tz))
     if pa.types.is_list(inferred) and pa.types.is_list(actual):
         return pa.list_(choose_type(actual.value_type, inferred.value_type))
     return actual if pa.types.is_nested(actual) or is_lossy_conversion(actual, inferred) else inferred

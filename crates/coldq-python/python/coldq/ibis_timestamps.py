@@ -1,4 +1,4 @@
-"""Keeps the nanoseconds of timestamp literals, which Ibis discards while it builds an expression."""
+"""Keeps the nanoseconds of timestamp literals and frames, which Ibis discards while it builds an expression."""
 
 import re
 from datetime import datetime
@@ -44,3 +44,16 @@ def check_timestamp_literals(expression: ibis.Expr) -> None:
                 "a timestamp with a fraction may have lost its nanoseconds in Ibis; "
                 """write ibis.literal(text).cast("timestamp('UTC', 9)")"""
             )
+
+
+def list_nanosecond_columns(table: ops.Relation) -> list[str]:
+    """Returns the zoned columns of a pandas frame that have nanoseconds, but for which Ibis has inferred microseconds.
+
+    A naive column is left out, because its last digits would then decide its zone.
+    """
+    frame = getattr(table.data, "obj", None) if isinstance(table, ops.InMemoryTable) else None
+    if not isinstance(frame, pandas.DataFrame):
+        return []
+    names = [name for name, dtype in table.schema.items() if dtype.is_timestamp() and dtype.scale is None]
+    zoned_names = [name for name in names if isinstance(frame.dtypes.get(name), pandas.DatetimeTZDtype)]
+    return [name for name in zoned_names if frame[name].dt.nanosecond.max() > 0]

@@ -65,13 +65,24 @@ def convert_parameter(name: str, value: Any) -> pa.Table:
         raise TypeError(f"cannot bind parameter {name} of type {type(value).__name__}: {error}") from error
 
 
+def has_naive_nanosecond_type(data_type: pa.DataType) -> bool:
+    child_types = (data_type.field(index).type for index in range(data_type.num_fields))
+    return data_type == pa.timestamp("ns") or any(map(has_naive_nanosecond_type, child_types))
+
+
 def has_naive_nanoseconds(value: Any, data_type: pa.DataType) -> bool:
-    """Returns true if `value`, which was converted to `data_type`, has a naive `pandas.Timestamp` in nanoseconds."""
+    """Returns true if `value`, which was converted to `data_type`, has a naive timestamp in nanoseconds.
+
+    Only those of pandas, NumPy and Polars count. An Arrow value keeps its declared type.
+    """
+    if any(is_instance(value, class_name, ["polars"]) for class_name in ("Series", "DataFrame")):
+        return has_naive_nanosecond_type(data_type)
     if pa.types.is_struct(data_type):
         fields = [field for field in data_type if isinstance(value, Mapping) and field.name in value]
         return any(has_naive_nanoseconds(value[field.name], field.type) for field in fields)
     if not pa.types.is_list(data_type):
-        return data_type == pa.timestamp("ns") and is_instance(value, "Timestamp", ["pandas"])
+        is_timestamp = is_instance(value, "Timestamp", ["pandas"]) or is_instance(value, "datetime64", ["numpy"])
+        return data_type == pa.timestamp("ns") and is_timestamp
     if not (pa.types.is_nested(data_type.value_type) or data_type.value_type == pa.timestamp("ns")):
         return False
     elements = unwrap_value(value)

@@ -1,0 +1,23 @@
+# Ibis returned bars without their zone, and refused frames with nanoseconds
+
+Found by the model that tested analysts' use. The tests of the fixes are the last three of `tests/client/test_ibis.py`.
+
+## ANA4
+
+- Symptom: in New York, `truncate` and `bucket` returned naive UTC times. A filter on such a value matched rows five hours later.
+- Cause: Ibis infers no zone for them, and the result took the inferred zone. A naive literal is local time.
+- Fix: outside UTC, the result keeps the engine's zone. In UTC it stays naive, since both readings agree.
+- Rejected: naive local times. The repeated hour would be ambiguous, and a program that calls `tz_localize("UTC")` would be wrong without an error.
+
+## ANA7
+
+- Symptom: `create_table`, `insert` and `memtable` raised `ArrowInvalid` for a frame that `execute` had returned.
+- Cause: Ibis infers microseconds for every timestamp column of a frame.
+- Fix: a zoned column with nanoseconds is registered with them. `insert` refuses it for a column of microseconds, so that the earlier error does not become a silent loss.
+- Rejected: the frame's unit. It would change the types of the tables that programs create now from pandas 2, whose default is `ns`.
+- Not changed: a naive column with nanoseconds is still refused, because its digits would [decide its zone](stored-naive-timestamp-lost-its-zone.md).
+
+## ANA5, open
+
+The ADBC driver converts a `pandas.Timestamp` parameter with PyArrow, which infers microseconds. The server gets the same batch as for a `datetime`, so it can neither restore nor detect the loss.
+The expected failure is in `tests/known_issues/test_parameter_issues.py`.
