@@ -61,6 +61,5 @@ The retained log, up to 40 MiB per group, is then cut to one segment too. Otherw
 - Two runs of 170 and 220 s had eight clients put, delete and read small objects on three tmpfs disks of 450 MiB, while fillers took disks to 0, 30, 100 or 270 MiB and index nodes were killed.
   No node exited, each recovered within a second of the fillers' removal, and all of about 4,470 keys per run matched the clients' model.
 - `optimize` with spills on disks with 560 MiB free took them down to 184 MiB, instead of 6, and failed with the launcher's message before its timeout.
-- `test_objects_are_deleted_on_a_disk_without_a_free_byte` failed in one of six runs, on an overloaded machine, and its output was lost. The likely cause: a replica can hold up to 24 MiB of
-  unwritten pages, which exceeds the 10 MiB that it preallocates on that disk. The node then waits until the other program frees space.
-  `tests/known_issues/test_full_disk_issues.py` shows that wait without a race, by taking the preallocated space itself.
+- A node's own [checkpoint used up its preallocated space](bugs/checkpoint-used-up-the-preallocated-space.md) on a small disk. That is fixed for up to two busy groups.
+  If three are busy, or another program takes each released file's space, the node still waits. `tests/known_issues/test_full_disk_issues.py` shows that wait without a race, by taking the preallocated space itself.

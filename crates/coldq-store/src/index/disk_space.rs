@@ -41,6 +41,8 @@ pub enum SpaceLevel {
 pub struct DiskSpace {
     min_free_bytes: u64,
     free_bytes: AtomicU64,
+    /// The total size of the files while all exist.
+    pub preallocated_bytes: Option<u64>,
     preallocated_paths: Mutex<Vec<PathBuf>>,
     /// A write has found no space, and the files have not been allocated again.
     is_exhausted: AtomicBool,
@@ -50,8 +52,11 @@ impl DiskSpace {
     pub fn start_measuring(directory: Arc<DataDirectory>) -> io::Result<Arc<Self>> {
         let file_directory = directory.path.join("preallocated");
         let paths = (0..PREALLOCATED_FILE_COUNT).map(|index| file_directory.join(index.to_string()));
-        let (paths, space) =
-            (Vec::from_iter(paths), Self { min_free_bytes: directory.min_free_bytes, ..Self::default() });
+        let statistics = nix::sys::statvfs::statvfs(&directory.path)?;
+        let total_bytes = (statistics.blocks() * statistics.fragment_size() / PREALLOCATED_DISK_DIVISOR)
+            .clamp(PREALLOCATED_BYTES.0, PREALLOCATED_BYTES.1);
+        let (paths, min_free_bytes) = (Vec::from_iter(paths), directory.min_free_bytes);
+        let space = Self { min_free_bytes, preallocated_bytes: Some(total_bytes), ..Self::default() };
         space.preallocated_paths.lock().extend(paths.iter().filter(|path| path.exists()).cloned());
         space.free_bytes.store(directory.read_free_bytes()?, Ordering::Relaxed);
         let (space, mut is_preallocated) = (Arc::new(space), false);
@@ -64,7 +69,7 @@ impl DiskSpace {
                     && (shared.is_exhausted.swap(false, Ordering::Relaxed) || !is_preallocated)
                 {
                     is_preallocated = true;
-                    if let Err(error) = shared.preallocate_files(&file_directory, &paths) {
+                    if let Err(error) = shared.preallocate_files(&file_directory, &paths, total_bytes) {
                         tracing::warn!("cannot preallocate space for deletions on a full disk: {error}");
                     }
                 }
@@ -75,11 +80,9 @@ impl DiskSpace {
     }
 
     /// The files keep a size of 0, so a backup does not copy their space.
-    fn preallocate_files(&self, directory: &Path, paths: &[PathBuf]) -> io::Result<()> {
+    fn preallocate_files(&self, directory: &Path, paths: &[PathBuf], total_bytes: u64) -> io::Result<()> {
         fs::create_dir_all(directory)?;
-        let statistics = nix::sys::statvfs::statvfs(directory)?;
-        let total_bytes = statistics.blocks() * statistics.fragment_size() / PREALLOCATED_DISK_DIVISOR;
-        let file_bytes = total_bytes.clamp(PREALLOCATED_BYTES.0, PREALLOCATED_BYTES.1) / paths.len() as u64;
+        let file_bytes = total_bytes / paths.len() as u64;
         for path in paths {
             fallocate(open_file(path)?, FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, file_bytes as i64)?;
             let mut preallocated_paths = self.preallocated_paths.lock();

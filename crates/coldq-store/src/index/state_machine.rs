@@ -82,7 +82,11 @@ impl StateMachine {
         }
         let file = open_backend(path)?;
         let mut builder = Database::builder();
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        // Unwritten pages take up to half of the cache. On a full disk, the next checkpoint writes them to the
+        // preallocated space, and must leave some for deletions. So the cache is smaller on a disk under 3,200 MiB.
+        let cache_bytes =
+            disk_space.preallocated_bytes.map_or(CACHE_BYTES, |bytes| CACHE_BYTES.min(bytes as usize / 4 * 3));
+        builder.set_cache_size(cache_bytes).set_check_integrity_on_open(true);
         let database = builder.create_with_backend(file.clone()).map_err(|error| match error {
             DatabaseError::Storage(StorageError::Io(error)) if error.raw_os_error().is_some() => error,
             error => damage.report_damage(format!("`{}` is damaged: {error}", path.display())),
@@ -366,5 +370,32 @@ impl RaftSnapshotBuilder<RaftTypes> for StateMachine {
         let shared = self.0.clone();
         run_blocking(move || shared.file.sync_data()).await.map_err(io::Error::other)?;
         create_snapshot(self.update_rows(true, |_| Ok(())).await?.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn checkpoint_leaves_a_part_of_the_preallocated_space() -> anyhow::Result<()> {
+        let (directory, preallocated_bytes) = (tempfile::tempdir()?, 4 << 20);
+        let mut disk_space = DiskSpace::default();
+        disk_space.preallocated_bytes = Some(preallocated_bytes);
+        let state = StateMachine::open(&directory.path().join("state"), &DamageSignal::default(), disk_space.into())?;
+        for index in 0..200_u32 {
+            let insert_row = move |rows: &mut WritableRows| {
+                let (key, value) = (format!("~test{index}"), vec![1_u8; 60_000]);
+                rows.insert(key.as_bytes(), value.as_slice()).map(drop).map_err(io::Error::other)
+            };
+            state.update_rows(false, insert_row).await?;
+        }
+        let earlier_bytes = state.0.file.read_allocated_bytes()?;
+
+        state.update_rows(true, |_| Ok(())).await?;
+
+        let added_bytes = state.0.file.read_allocated_bytes()? - earlier_bytes;
+        assert!(added_bytes < preallocated_bytes * 3 / 4, "added_bytes={added_bytes}");
+        Ok(())
     }
 }
