@@ -27,6 +27,7 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | The model that tested that fix, [FXJ4](bands-list-pairs-or-exhaust-memory.md) | A band aggregate's bound fails in a row whose key has no match | `band/aggregate/bounds.rs` evaluates the bounds of all rows | `test_join_condition_issues.py` |
 | The model that tested that fix, [FXJ2](asof-chains-overflow-and-exhaust-memory.md) | An ASOF join with `<>` on floats or decimals of few values is slow. The 5 to 10 times the CPU time were measured on a `BIGINT`, when it had the same plan | `binder/asof.rs` always searches the changes of these types, because [statistics give no upper bound](estimates-chose-quadratic-joins.md) of the distinct count | the same; it checks the plan |
 | The model that tested that fix, [FXK3](fast-client-clock-prolonged-a-query.md) | With the launching client's clock 40 s ahead and `--timeout 25s`, a query succeeded at about 54 s | `align_clock` in `coldq-runtime/src/platform.rs` takes that client's offset as a candidate, although the reader's clock and the store's agree | The simulation's `known_issues.rs` |
+| The model that checked the core against its promises, [COR2](short-timeout-reports-half-its-cost.md) | A query that reaches a timeout of 2 s reports half of its cost | The last census precedes most heartbeats | The simulation's `known_issues.rs` |
 
 ## Under load or on a full disk
 

@@ -230,3 +230,21 @@ fn overdue_query_of_a_client_with_a_fast_clock_is_not_resumed() {
     assert!(is_timed_out(Duration::ZERO), "control");
     assert!(is_timed_out(Duration::from_secs(40)), "the overdue query was resumed");
 }
+
+/// Known issue: the last census precedes most heartbeats, and no process counts the others' requests at the timeout.
+#[test]
+#[should_panic(expected = "the reported cost is too low")]
+fn query_with_a_very_short_timeout_reports_two_thirds_of_its_cost() {
+    let workload = build_workload(Shape::Aggregate, 4, 100.0);
+    let measure_mean_ratio = |timeout_seconds| {
+        let ratios = run_with_seeds("standard", 8, async |world| {
+            let request = world.create_request(Duration::from_secs(timeout_seconds));
+            let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            world.wait_until_idle().await;
+            Ok(outcome.statistics.cost_dollars / world.get_counters().usage.compute_cost_dollars())
+        });
+        ratios.iter().sum::<f64>() / ratios.len() as f64
+    };
+    assert!(measure_mean_ratio(8) >= 2.0 / 3.0, "control");
+    assert!(measure_mean_ratio(1) >= 2.0 / 3.0, "the reported cost is too low");
+}
