@@ -118,6 +118,29 @@ def test_exists_with_a_key_and_a_band_of_strings_stops_at_the_first_match(bands,
     bands.check_query(sql)
 
 
+@pytest.mark.parametrize("text", ["{}", "'C' || {}"], ids=["integers", "strings"])
+@pytest.mark.parametrize(("point_count", "interval_count"), [(2_000_000, 100_000), (100_000, 2_000_000)])
+def test_exists_on_a_wide_band_finishes(cloud, text, point_count, interval_count):
+    """The band has 2 * 10^11 pairs."""
+    code, low, high = map(text.format, ["(20000000 + i)", "(10000000 + i)", "(30000000 + i)"])
+    points = f"(SELECT {code} AS code FROM range({point_count}) r(i))"
+    intervals = f"(SELECT {low} AS low, {high} AS high FROM range({interval_count}) r(i))"
+    for outer, inner, row_count in [(points, intervals, point_count), (intervals, points, interval_count)]:
+        for operator, expected_count in [("EXISTS", row_count), ("NOT EXISTS", 0)]:
+            sql = f"SELECT count(*) FROM {outer} WHERE {operator} (FROM {inner} WHERE code BETWEEN low AND high)"
+            assert "BandJoinExec" in cloud.run_command("query", f"EXPLAIN {sql}").stdout
+            assert read_values(cloud, sql) == [expected_count]
+
+
+@pytest.mark.parametrize("modulus", [2, 50, 5000])
+@pytest.mark.parametrize("join", ["points p SEMI JOIN intervals v", "intervals v ANTI JOIN points p"])
+def test_row_of_a_wide_band_is_matched_by_a_late_pair(bands, join, modulus):
+    for key in ["", "p.k = v.k AND"]:
+        sql = f"""SELECT count(*) AS n, sum(id)::BIGINT AS total FROM {join}
+            ON {key} p.x BETWEEN v.low AND v.high + 300 AND (7 * p.id + v.id) % {modulus} = 0"""
+        check_operator(bands, sql, "BandJoinExec")
+
+
 def test_string_bound_is_not_computed_in_a_row_that_an_earlier_condition_rejects(cloud, tmp_path):
     contracts = {"k": range(100), "is_valid": [True, False] * 50, "start": ["20240101", "n/a"] * 50}
     cloud, _ = add_files(cloud, tmp_path, {"0.parquet": contracts})

@@ -16,6 +16,8 @@ use crate::time_encoding::EncodedTime;
 use crate::time_index::{TimeIndex, search_from};
 
 const BLOCK_BITS: usize = 5;
+/// See [`Candidates::stop_at_first_matches`].
+const ROUND_GROWTH_FACTOR: usize = 4;
 /// Bounds are evaluated for this many rows at a time, because computed strings are outside the memory budget.
 const SLICE_ROW_COUNT: usize = 8192;
 
@@ -128,12 +130,25 @@ pub(super) struct IntervalIndex<T> {
     hints: Vec<(u32, u32)>,
     prefix: StringPrefix,
     errors: KeyErrors,
+    /// The build rows of the entries from `i` up to `matched_ends[i]` all have a match. Empty until one is skipped.
+    matched_ends: Vec<u32>,
 }
 
 /// The candidates of a probe batch that have not been emitted.
 pub(super) struct Candidates<T> {
     /// A probe row, its lower bound and its entries, for each row that has any. The next row is last.
     rows: Vec<(u32, T, Range<u32>)>,
+    /// The rows that have given `row_pair_limit` pairs in this round, with their remaining entries.
+    postponed_rows: Vec<(u32, T, Range<u32>)>,
+    row_pair_limit: usize,
+}
+
+impl<T> Candidates<T> {
+    /// For a join that needs only one match of each probe row. The rows then give their pairs in rounds of growing size, and
+    /// `take_pairs` drops the matched ones between the rounds.
+    pub fn stop_at_first_matches(&mut self) {
+        self.row_pair_limit = 1;
+    }
 }
 
 impl<T: EncodedBound> IntervalIndex<T> {
@@ -168,6 +183,7 @@ impl<T: EncodedBound> IntervalIndex<T> {
             key_offsets: index.key_offsets,
             prefix,
             errors: intervals.errors,
+            matched_ends: Vec::new(),
         })
     }
 
@@ -196,31 +212,76 @@ impl<T: EncodedBound> IntervalIndex<T> {
             }
         }
         rows.reverse();
-        Ok(Candidates { rows })
+        Ok(Candidates { rows, postponed_rows: Vec::new(), row_pair_limit: usize::MAX })
+    }
+
+    /// Returns the first entry from `start` on whose build row has no match, in amortized logarithmic time.
+    fn skip_matched_entries(&mut self, start: usize, is_matched: &[bool]) -> usize {
+        let mut end = start;
+        while self.entries.get(end).is_some_and(|entry| is_matched[entry.row_index as usize]) {
+            self.matched_ends.resize(self.entries.len(), 0);
+            end = (end + 1).max(self.matched_ends[end] as usize);
+        }
+        let mut index = start;
+        while index < end {
+            index = (index + 1).max(std::mem::replace(&mut self.matched_ends[index], end as u32) as usize);
+        }
+        end
     }
 
     /// Removes candidates until about `pair_limit` of them overlap, and returns the build and probe rows of those.
-    /// Returns `None` if there are no candidates.
-    pub fn take_pairs(&self, candidates: &mut Candidates<T>, pair_limit: usize) -> Option<(Vec<u32>, Vec<u32>)> {
+    /// Returns `None` if there are no candidates. A join that needs only one match of each build row passes
+    /// `is_build_matched`, and gets no more pairs of those rows.
+    pub fn take_pairs(
+        &mut self,
+        candidates: &mut Candidates<T>,
+        is_probe_matched: &[bool],
+        is_build_matched: Option<&[bool]>,
+        pair_limit: usize,
+    ) -> Option<(Vec<u32>, Vec<u32>)> {
+        if candidates.rows.is_empty() && !candidates.postponed_rows.is_empty() {
+            let postponed_rows = candidates.postponed_rows.drain(..).rev();
+            candidates.rows.extend(postponed_rows.filter(|(row_index, ..)| !is_probe_matched[*row_index as usize]));
+            candidates.row_pair_limit = pair_limit.min(candidates.row_pair_limit * ROUND_GROWTH_FACTOR);
+        }
         candidates.rows.last()?;
+        // The index of the current row's first pair.
+        let mut row_start = 0;
         let [mut build_indices, mut probe_indices] =
             [(); 2].map(|()| Vec::with_capacity(pair_limit + (1 << BLOCK_BITS)));
         while let Some((row_index, lower_bound, range)) = candidates.rows.last_mut() {
-            let start = range.start as usize;
+            let mut start = range.start as usize;
+            if let Some(is_matched) = is_build_matched {
+                start = self.skip_matched_entries(start, is_matched);
+                if start >= range.end as usize {
+                    candidates.rows.pop();
+                    row_start = build_indices.len();
+                    continue;
+                }
+            }
             let is_excluded =
                 |&(level, maximums): &(usize, &Vec<T>)| maximums[start >> (BLOCK_BITS * level)] < *lower_bound;
             let excluded_level_count = (1..).zip(&self.block_maximums).take_while(is_excluded).count();
-            let end =
+            let mut end =
                 (start + 1).next_multiple_of(1 << (BLOCK_BITS * excluded_level_count.max(1))).min(range.end as usize);
             if excluded_level_count == 0 {
-                let entries = self.entries[start..end].iter();
-                build_indices
-                    .extend(entries.filter(|entry| entry.upper_bound >= *lower_bound).map(|entry| entry.row_index));
+                let pair_count = build_indices.len() - row_start;
+                end = end.min(start.saturating_add(candidates.row_pair_limit - pair_count));
+                let entries = self.entries[start..end].iter().filter(|entry| entry.upper_bound >= *lower_bound);
+                let row_indices = entries.map(|entry| entry.row_index);
+                match is_build_matched {
+                    Some(is_matched) => build_indices.extend(row_indices.filter(|&index| !is_matched[index as usize])),
+                    None => build_indices.extend(row_indices),
+                }
                 probe_indices.resize(build_indices.len(), *row_index);
             }
             range.start = end as u32;
             if range.start == range.end {
                 candidates.rows.pop();
+                row_start = build_indices.len();
+            } else if build_indices.len() - row_start >= candidates.row_pair_limit {
+                candidates.postponed_rows.extend(candidates.rows.pop());
+                row_start = build_indices.len();
             }
             if build_indices.len() >= pair_limit {
                 break;

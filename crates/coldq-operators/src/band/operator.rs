@@ -59,6 +59,11 @@ impl BandJoin {
     pub(super) fn is_preserved(&self, side: usize) -> bool {
         self.sides[side].row_output != RowOutput::None
     }
+
+    /// True if the output depends only on which rows of `side` have a match.
+    pub(super) fn needs_one_match(&self, side: usize) -> bool {
+        !self.has_pair_output && !self.is_preserved(1 - side)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -127,7 +127,10 @@ impl<T: EncodedBound> Run<T> {
             }
             let Some(pass) = &mut self.pass else { return Ok(None) };
             let batch = if let Some((mut probe, mut candidates)) = pass.probe.take() {
-                if let Some(pairs) = pass.index.take_pairs(&mut candidates, batch_size) {
+                let is_build_matched = self.join.needs_one_match(pass.build.side).then_some(&pass.build.is_matched[..]);
+                if let Some(pairs) =
+                    pass.index.take_pairs(&mut candidates, &probe.is_matched, is_build_matched, batch_size)
+                {
                     let batch = pass.join_pairs(&mut probe, pairs)?;
                     pass.probe = Some((probe, candidates));
                     // One probe batch can have very many pairs, and the task must stay cancellable.
@@ -142,7 +145,10 @@ impl<T: EncodedBound> Run<T> {
             } else if let Some(probe_batches) = &mut pass.probe_batches {
                 match probe_batches.try_next().await? {
                     Some(rows) => {
-                        let candidates = pass.index.find_candidates(&self.join.sides[probe_side], &rows)?;
+                        let mut candidates = pass.index.find_candidates(&self.join.sides[probe_side], &rows)?;
+                        if self.join.needs_one_match(probe_side) {
+                            candidates.stop_at_first_matches();
+                        }
                         let mut probe = SideRows::new(probe_side, rows);
                         if !pass.is_first {
                             probe.is_matched =
