@@ -65,10 +65,10 @@ mod tests {
             (result.map_err(|error| error.kind), start_time.replace(Instant::now()).elapsed().as_secs())
         };
         let scope = RateScope::new(&ObjectLocation::new("bucket", "key"), true);
-        let result = Retrier::new(RetryPolicy::default(), 0).run(scope, CloudError::is_retryable, &send_put).await;
+        let result = Retrier::new(RetryPolicy::default(), 0).run(scope, CloudError::is_retryable, send_put).await;
         let repeated = finish_put(result.map(drop));
         let send_get = async || Err(CloudError::new(CloudErrorKind::NotFound, "scripted"));
-        let result = CreationState::default().create_with_requests(&send_put, send_get, |_, _| true).await;
+        let result = CreationState::default().create_with_requests(send_put, send_get, |_, _| true).await;
         [repeated, finish_put(result.map(drop))]
     }
 
