@@ -1,5 +1,6 @@
 """ASOF joins with a further condition on both inputs, which applies before the match."""
 
+import re
 from random import Random
 
 import pyarrow as pa
@@ -113,6 +114,32 @@ def test_changes_of_a_price_are_searched_if_each_row_group_has_few_values(cloud,
     sql = f"SELECT sum(b.ts) FROM t a ASOF JOIN {right_input} b ON a.ts >= b.ts AND a.price <> b.price"
     assert "previous" in cloud.run_command("query", f"EXPLAIN {sql}").stdout
     assert read_values(cloud, sql) == [sum(index // 100 * 100 - 1 for index in range(100, 10_000))]
+
+
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
+@pytest.mark.parametrize("name", ["other_value", "both_times", "with_tolerance"])
+@pytest.mark.parametrize(
+    "row_filter", ["a.k = 0", "a.k IS NULL OR a.ts < 50", "a.id > 99 AND b.x = 1", "a.x = 1 OR b.x = 2", "b.id IS NULL"]
+)
+def test_where_applies_after_the_match(dataset, join_type, name, row_filter):
+    join = f"a {{}} JOIN b ON a.k = b.k AND a.ts >= b.ts AND {CONDITIONS[name]}"
+    selection = "SELECT a.id, b.id AS match_id FROM"
+    nearest = "QUALIFY row_number() OVER (PARTITION BY a.id ORDER BY b.ts DESC, b.id DESC) = 1"
+    expected = dataset.reference.run_query(f"{selection} {join.format(join_type)} {nearest} AND ({row_filter})")
+    sql = f"{selection} {join.format(f'ASOF {join_type}')} WHERE {row_filter}"
+    assert_tables_equal(dataset.cloud.run_query(sql, worker_count=3).table, expected, [])
+
+
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
+@pytest.mark.parametrize("condition", ["t.venue <> q.venue", "t.price <> q.bid"])
+def test_filter_on_the_left_date_prunes_both_inputs(ticks, join_type, condition):
+    join = (
+        f"t ASOF {join_type} JOIN quotes q ON t.symbol = q.symbol AND t.date = q.date AND t.ts >= q.ts AND {condition}"
+    )
+    sources = [f"(FROM trades WHERE date = '2026-01-06') {join}", f"trades {join} WHERE t.date = '2026-01-06'"]
+    plans = [ticks.cloud.run_command("query", f"EXPLAIN SELECT sum(q.bid) FROM {source}").stdout for source in sources]
+    expected_scans, scans = (re.findall(r"table=\w+, files=\S+", plan) for plan in plans)
+    assert scans and scans == expected_scans
 
 
 def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):

@@ -29,19 +29,6 @@ def test_other_float_of_two_values_is_found_without_a_search_of_its_changes(clou
     assert "previous" not in cloud.run_command("query", sql).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no filter moves below the join's `rank` window")
-def test_filter_on_a_key_prunes_an_asof_join_with_a_condition_on_both_inputs(cloud, tmp_path):
-    columns = {"ts": range(2000), "venue": ["A", "B"] * 1000}
-    cloud, _ = add_files(cloud, tmp_path, {f"day={day}/0.parquet": columns for day in range(10, 30)})
-    join = "a ASOF JOIN t b ON a.day = b.day AND a.ts >= b.ts AND a.venue <> b.venue"
-    subquery_bytes, filter_bytes = (
-        cloud.run_query(f"SELECT sum(b.ts) FROM {source}").statistics["bytes_scanned"]
-        for source in [f"(FROM t WHERE day = 11) {join}", f"t {join} WHERE a.day = 11"]
-    )
-    if filter_bytes > subquery_bytes:
-        pytest.fail(f"filter_bytes={filter_bytes}, subquery_bytes={subquery_bytes}")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a band aggregate with string states buffers left rows")
 def test_string_aggregate_of_few_rows_in_a_bucket_join_stays_a_hash_join(cloud, tmp_path):
     """The filter keeps one row, which statistics do not show."""

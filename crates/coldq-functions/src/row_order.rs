@@ -70,6 +70,9 @@ impl VirtualColumn {
 /// Starts the name of an unnested column that only numbers the elements of the other unnested columns.
 pub const ELEMENT_INDEX_PREFIX: &str = "__coldq_element_index";
 
+/// Starts the name of the column that ranks the matches of each left row of an ASOF join.
+pub const ASOF_RANK_PREFIX: &str = "__coldq_asof_rank";
+
 const MARKER_NAME: &str = "with_tie_breakers";
 
 /// Has the value of its first argument. DataFusion's window and ASOF nodes have no field for tie breakers, so this call

@@ -4,14 +4,17 @@
 //!   for no input, a false one then fails to remove that row; and a volatile one samples rows instead of groups.
 //! - It assumes that a condition has one result for equal keys, but `signbit` distinguishes `0.0` from `-0.0`.
 //! - It copies a column's definition to each reference, at each level of nested projections.
+//!
+//! It also cannot know that a condition on an ASOF join's left rows commutes with the ranking of each one's matches.
 
 use std::sync::Arc;
 
+use coldq_functions::row_order::ASOF_RANK_PREFIX;
 use coldq_functions::types::has_interval;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, ExprSchemable, Filter, LogicalPlan, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, Filter, LogicalPlan, Operator, Window};
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -50,6 +53,18 @@ impl OptimizerRule for PushDownSafeFilters {
             let mut predicates = [movable, fixed].into_iter().filter_map(combine_conjuncts);
             return predicates.try_fold(input.clone(), add_filter).map(Transformed::yes);
         }
+        if let LogicalPlan::Window(window) = input
+            && let Some(left) = find_ranked_asof_input(window)
+        {
+            let is_left_column = |column: &Column| left.schema().has_column(column);
+            let (left_conjuncts, others): (Vec<_>, Vec<_>) =
+                movable.iter().partition(|conjunct| conjunct.column_refs().into_iter().all(is_left_column));
+            if let Some(predicate) = combine_conjuncts(left_conjuncts) {
+                let input = Arc::new(add_filter((*window.input).clone(), predicate)?);
+                let window = LogicalPlan::Window(Window { input, ..window.clone() });
+                return combine_conjuncts(others).into_iter().try_fold(window, add_filter).map(Transformed::yes);
+            }
+        }
         if let LogicalPlan::Join(join) = input
             && join.on.iter().any(|(key, _)| has_distinguishable_equals(key, &join.left))
         {
@@ -84,6 +99,19 @@ impl OptimizerRule for EliminateFilteredOuterJoin {
             _ => Ok(Transformed::no(plan)),
         }
     }
+}
+
+/// Returns the left input of the ASOF join whose matches `window` ranks.
+fn find_ranked_asof_input(window: &Window) -> Option<&LogicalPlan> {
+    if !matches!(&window.window_expr[..], [Expr::Alias(rank)] if rank.name.starts_with(ASOF_RANK_PREFIX)) {
+        return None;
+    }
+    let mut plan = &*window.input;
+    while let LogicalPlan::Filter(_) | LogicalPlan::Projection(_) = plan {
+        plan = plan.inputs()[0];
+    }
+    let LogicalPlan::AsOfJoin(join) = plan else { return None };
+    Some(&join.left)
 }
 
 /// `plan` is a join, or a filter of one.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_functions::row_order::attach_tie_breakers;
+use coldq_functions::row_order::{ASOF_RANK_PREFIX, attach_tie_breakers};
 use coldq_functions::types::DOUBLE;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinConstraint, JoinType, Result, ScalarValue, not_impl_err};
@@ -217,7 +217,8 @@ impl Binder<'_> {
         let mut left_keys = left_order.list_tie_breakers(self.resolver, &[])?;
         let input =
             self.replace_by_columns(matches, left_keys.iter_mut().chain(&mut order).map(|key| &mut key.expr))?;
-        let (rank, partition_by) = (self.create_column("rank"), left_keys.into_iter().map(|key| key.expr).collect());
+        let rank = self.create_column(ASOF_RANK_PREFIX);
+        let partition_by = left_keys.into_iter().map(|key| key.expr).collect();
         let window =
             Window::try_new(vec![create_ranking("rank", partition_by, order).alias(&rank.name)], Arc::new(input))?;
         plan::filter(LogicalPlan::Window(window), [Expr::Column(rank).lt_eq(lit(1_u64))])
