@@ -21,3 +21,9 @@ Found by the model that tested analysts' use. The tests of the fixes are the las
 
 The ADBC driver converts a `pandas.Timestamp` parameter with PyArrow, which infers microseconds. The server gets the same batch as for a `datetime`, so it can neither restore nor detect the loss.
 The expected failure is in `tests/known_issues/test_parameter_issues.py`.
+
+## `asof_join` with a tolerance, open
+
+The same model got 60,245 rows for 60,211 trades. Ibis builds that call as an ASOF join, a filter, and a left join of the left table to those matches by time and keys, so `n` tied rows become `n * n`.
+Three rows, two of them tied, gave five on coldq and on Ibis's DuckDB backend. The backend gets an expression that a user could also have written on purpose, and computes it correctly.
+Replacing Ibis's method would change the other backends of the process, and was not tried. The expected failure is in `tests/known_issues/test_ibis_issues.py`.
