@@ -569,11 +569,15 @@ def promote_parts(table: Table, parts: Iterable[Part]) -> Table:
         listed_files = select_listed_files(part.sources)
         is_intact = listed_files == part.sources and not part.deleted_rows and not part.stored_rows
         intact_sources = remove_intact_sources(table, part.sources)
+        promoted_parts = {
+            Part(frozenset([file]), part.order, bitmap_days=part.bitmap_days.intersection(list_days([file])))
+            for file in files
+        }
         table = replace(
             table,
             base_files=table.base_files - part.sources | files,
             parts=table.parts - {part},
-            promoted_parts=table.promoted_parts | {Part(frozenset([file]), part.order) for file in files},
+            promoted_parts=table.promoted_parts | promoted_parts,
             merged_ranges=table.merged_ranges | {part.merge_ranges()},
             promoted_sources=table.promoted_sources | listed_files,
             intact_sources=intact_sources.union(product(listed_files, files) if is_intact else ()),
@@ -654,8 +658,9 @@ def predict_restore(table: Table, listing: Listing, source_listing: Listing, ear
     if not is_restorable:
         return {Outcome(table, False)}
     known_files = source_listing.files.union(*(part.sources for part in table.parts))
-    parts = frozenset(part for part in earlier.parts if select_listed_files(part.sources) - known_files)
     keys = {file.key for file in source_listing.files}
+    known_files |= {file for file in earlier.base_files if table.is_copied and file.key in keys}
+    parts = frozenset(part for part in earlier.parts if select_listed_files(part.sources) - known_files)
     old_files = {file for file in select_listed_files(earlier.base_files) if file.rows and file.key in keys}
     new_files = source_listing.files - source_listing.archived_files - earlier.base_files - earlier.retired_files
     possible_files = [*map(earlier.widen_base_file, old_files), *new_files]

@@ -12,13 +12,16 @@ These are the cases that the [earlier fixes](restore-and-backup-forgot-later-dec
 | OPR1, the model that tested the operator's tools last | After a restore to before a day's delivery, the next refresh added the day, and deleting its promoted files removed it | Only base files were marked | The restore warns about those files too. Their marks last until the next refresh, and beyond if that adds them |
 | OPR2, the same model | In a backup, the refresh after the restore of a removed table asked nothing | An absent table counted as no copy | Only the table's last listing decides |
 | OPR3, the same model | A backup added both deliveries of a day that was delivered and corrected later | New files were not compared with each other | They are, with `--missing-files fail`. So that the remedy for a missing file ends no question, a refresh's `drop` asks the same |
+| OPR4, the same model | The restore of a removed table forgot `--day-column` | Only the latest version was read | The last choice since the restored version counts |
+| OPR5, the same model | As FXT1, beside a moved source | A plain promotion takes that for a missing one | As FXT1 |
+| OPR6, the same model | In a backup, the restore that should undo the promotion of an overwritten source promoted it again | It protects such a source, about which an original's refresh does not ask | In a copy it leaves the source to the refresh, which asks. Elsewhere the state does not show whether the promotion preceded the overwrite, so the advice names `DELETE` |
 | UPG3 and UPG7, the finder of UPG1 | The plain refresh of a backup of formats 1 to 3 asked nothing | An exception for tables that are not converted | The exception is deleted |
 
 ## Why a promotion names its sources
 
 FXQ2 and FXT1 have one state: a source is missing, and another is overwritten. In FXQ2 the original had promoted the first, and in FXT1 the second.
 A refused refresh stores nothing, so a plain `table promote` cannot be right in both. Two overwritten sources with different histories had no remedy either.
-So FXT1's script, which runs the plain command whatever the error says, still exits with 1 for a withdrawn day. Its expected failure did the same, and contradicted the test of FXQ2. The new test follows the error.
+So the scripts of FXT1 and OPR5, which run the plain command whatever the error says, still exit with 1. FXT1's expected failure did the same, and contradicted the test of FXQ2. The new test follows the error.
 
 | Rejected without a trial | Why |
 |---|---|
@@ -37,4 +40,5 @@ A catalog of only one version has no later commit to compare with. It is a copy 
 **Cost.** `table restore` reads each version record since the restored one, 16 at a time. In a copy, a file of a day with inserted rows needs one `--accept`, and an inserted file counts for all days in its range.
 With the option, so do later days of several files. One `--accept` of the table's directory answers all.
 
-**Tests.** The last eleven in `tests/tables/test_restored_backups.py`, those of a backup in `tests/upgrade/test_whole_catalogs.py`, and the model in `checks/tables`, which now requires the new refusals.
+**Tests.** The last fourteen in `tests/tables/test_restored_backups.py`, those of a backup in `tests/upgrade/test_whole_catalogs.py`, and the model in `checks/tables`, which now requires the new refusals.
+Its seed 165 with 50 steps failed before these fixes too: the model forgot a part's bitmap at its promotion, and so expected `table optimize` to skip it. It now requires that step.

@@ -446,3 +446,35 @@ def test_prescribed_refresh_of_a_backup_asks_about_two_later_deliveries_of_a_day
     backup.refresh_files(*options, f"--retire={table.url}/day=4/old.parquet")
     assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4", "5", "6"]
     moved_table.refresh_files()
+
+
+def test_prescribed_promotion_in_a_backup_leaves_a_moved_source(table):
+    backup, name = copy_catalog(table), f"{table.url}/day=1/a.parquet"
+    table.put_file("day=1/a.parquet", id=[4])
+    table.put_file("day=2/moved.parquet", id=[2])
+    table.delete_file("day=2/a.parquet")
+    assert "day=2" not in backup.assert_refresh_fails("--source KEY")
+    backup.promote_parts("--source", name)
+    backup.refresh_files("--accept", name)
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4"]
+
+
+def test_restore_in_a_backup_undoes_the_promotion_of_an_overwritten_source(table):
+    backup = copy_catalog(table)
+    table.put_file("day=1/a.parquet", id=[1, 4])
+    restore_table(backup, int(backup.promote_parts().stdout) - 1)
+    backup.assert_refresh_fails("may have promoted these files")
+    backup.refresh_files(f"--accept={table.url}/day=1/a.parquet")
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3", "4"]
+
+
+def test_restore_of_a_removed_table_keeps_its_day_column(cloud):
+    table, times = Table(cloud), [datetime(2026, 1, 5)] * 2
+    table.put_file("date=2026-01-06/a.parquet", id=[1, 2], ts=times)
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    number = int(table.refresh_files("--day-column", "ts").stdout)
+    table.cloud.run_command("table", "remove", "t")
+    restore_table(table, number - 1)
+    table.put_file("date=2026-01-08/a.parquet", id=[1, 3], ts=times)
+    table.assert_refresh_fails("may repeat")

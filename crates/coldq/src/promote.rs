@@ -60,7 +60,8 @@ pub async fn run_promote_command(catalog: Catalog, args: PromoteArgs) -> Result<
     if let Some(key) = promotion.related_keys.first() {
         print_message(&format!(
             "warning: promoted rows that were moved or delivered again count twice; check {}, such as `{key}`. \
-             `coldq table restore` with `--dataset-version {}` undoes the promotion",
+             `coldq table restore` with `--dataset-version {}` undoes the promotion. If that promotes a part again, DELETE \
+             its outdated rows instead",
             format_count(promotion.related_keys.len() as u64, "file"),
             promotion.version_number - 1
         ));

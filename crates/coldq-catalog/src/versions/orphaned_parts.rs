@@ -28,11 +28,13 @@ impl Catalog {
     }
 
     /// Returns `table` with each part promoted that alone has the rows of a missing source. If another file may have them
-    /// too, the next refresh asks instead. A source that a part of `current` has is left to that refresh as well.
+    /// too, the next refresh asks instead. A source that a part of `current` has is left to that refresh as well, and so
+    /// is an overwritten one if `is_copied`, since that refresh then asks about it.
     pub(super) async fn protect_orphaned_parts(
         &self,
         table: Arc<TableRecord>,
         current: Option<&Arc<TableRecord>>,
+        is_copied: bool,
     ) -> Result<(Arc<TableRecord>, Restoration)> {
         let mut restoration = Restoration::default();
         if table.settings.state_names.is_empty() {
@@ -45,7 +47,8 @@ impl Catalog {
         let prefix = find_literal_prefix(&table.url).unwrap_or_else(|| table.url.join(""));
         let keys = state.iterate_listed_files().map(|file| &file.key).chain([&prefix.key]).collect();
         let objects = self.list_enclosing_objects(&table.url.bucket, keys).await?;
-        let is_missing = |file: &&DataFile| objects.get(&file.key).is_none_or(|object| object.etag != file.etag);
+        let is_missing =
+            |file: &&DataFile| objects.get(&file.key).is_none_or(|object| object.etag != file.etag && !is_copied);
         if !state.parts.iter().flat_map(iterate_listed_sources).any(|file| is_missing(&file)) {
             return Ok((table, restoration));
         }

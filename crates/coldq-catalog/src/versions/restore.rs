@@ -131,6 +131,7 @@ impl Catalog {
         table: &Arc<TableRecord>,
         current: Option<&Arc<TableRecord>>,
         later_tables: &[Arc<TableRecord>],
+        is_copied: bool,
     ) -> Result<(Arc<TableRecord>, Restoration)> {
         if table.snapshot.is_some() {
             return Ok((self.pin_scan_list(table).await?, Restoration::default()));
@@ -138,11 +139,11 @@ impl Catalog {
         // A conversion recognizes the table's history by its manifests, which pinning may change.
         let mut table = self.convert_table(table).await?.into_owned();
         // The choice describes the user's files, which a restore does not change.
-        if let Some(current) = current.filter(|current| current.url == table.url) {
-            table.settings.day_column = current.settings.day_column.clone().or(table.settings.day_column);
-        }
+        let continued_tables = later_tables.iter().filter(|later| later.url == table.url);
+        let day_column = continued_tables.filter_map(|later| later.settings.day_column.clone()).next();
+        table.settings.day_column = day_column.or(table.settings.day_column);
         let (mut table, mut restoration) =
-            self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current).await?;
+            self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current, is_copied).await?;
         restoration.unpromoted_keys = self.mark_unpromoted_files(&mut table, later_tables).await?;
         if !restoration.unpromoted_keys.is_empty() {
             // The promotion has allowed the user to delete those files.
@@ -167,13 +168,13 @@ impl Catalog {
         let (name, table) =
             source.tables.iter().find(|(other, _)| other.eq_ignore_ascii_case(name)).ok_or_else(not_found)?;
         let later_tables = Box::pin(self.list_later_tables(&base, name, number)).await?;
-        let table = Box::pin(self.prepare_table(table, base.find_table(name), &later_tables)).await;
+        let is_copied = self.is_table_copied(&base, name).await?;
+        let table = Box::pin(self.prepare_table(table, base.find_table(name), &later_tables, is_copied)).await;
         if table.is_err() {
             // If the version has expired meanwhile, that is the cause.
             self.load_version(Some(number)).await?;
         }
         let (mut table, restoration) = table?;
-        let is_copied = self.is_table_copied(&base, name).await?;
         if is_copied
             || base.find_table(name).or(later_tables.first()).is_some_and(|last| !last.settings.drops_missing_files)
         {
