@@ -388,6 +388,7 @@ def predict_refresh_with_moves(
         for widened in table.widen_remembered_file(old)
         if table.select_deleted_rows(frozenset([old]))
     }
+    marked_files = table.list_marked_files()
     successor = replace(
         table,
         exists=True,
@@ -399,7 +400,7 @@ def predict_refresh_with_moves(
         ignored_files=table.ignored_files | ignored_files,
         doubtful_files=table.doubtful_files - files - ignored_files | doubtful_files,
         merged_ranges=table.merged_ranges | moved_ranges,
-        unpromoted_files=table.list_marked_files() & files,
+        unpromoted_files=marked_files & files | {file for file, old in moves.items() if old in marked_files},
         is_copied=False,
         archived_files=files & listing.archived_files,
         price_type=options.price_type or table.price_type,

@@ -15,6 +15,7 @@ These are the cases that the [earlier fixes](restore-and-backup-forgot-later-dec
 | OPR4, the same model | The restore of a removed table forgot `--day-column` | Only the latest version was read | The last choice since the restored version counts |
 | OPR5, the same model | As FXT1, beside a moved source | A plain promotion takes that for a missing one | As FXT1 |
 | OPR6, the same model | In a backup, the restore that should undo the promotion of an overwritten source promoted it again | It protects such a source, about which an original's refresh does not ask | In a copy it leaves the source to the refresh, which asks. Elsewhere the state does not show whether the promotion preceded the overwrite, so the advice names `DELETE` |
+| RVW1, the model that reviewed the checkers | After a restore had ended its promotion, a file was moved and then deleted, and a refresh removed its rows | The mark had the old key | It follows the move |
 | UPG3 and UPG7, the finder of UPG1 | The plain refresh of a backup of formats 1 to 3 asked nothing | An exception for tables that are not converted | The exception is deleted |
 
 ## Why a promotion names its sources
@@ -37,8 +38,10 @@ A catalog of only one version has no later commit to compare with. It is a copy 
 
 **Open.** Without the option, new files are not compared with each other: each ordinary day of several files has the same statistics, and would fail the night after a mere move of the catalog.
 
+RVW2, of the finder of RVW1: a copy asks about a new day between the days of a part, since the state has only the part's merged range. It loses nothing. Reading the sources' footers would separate them, and was not tried.
+
 **Cost.** `table restore` reads each version record since the restored one, 16 at a time. In a copy, a file of a day with inserted rows needs one `--accept`, and an inserted file counts for all days in its range.
 With the option, so do later days of several files. One `--accept` of the table's directory answers all.
 
-**Tests.** The last fourteen in `tests/tables/test_restored_backups.py`, those of a backup in `tests/upgrade/test_whole_catalogs.py`, and the model in `checks/tables`, which now requires the new refusals.
+**Tests.** The last fifteen in `tests/tables/test_restored_backups.py`, those of a backup in `tests/upgrade/test_whole_catalogs.py`, and the model in `checks/tables`, which now requires the new refusals.
 Its seed 165 with 50 steps failed before these fixes too: the model forgot a part's bitmap at its promotion, and so expected `table optimize` to skip it. It now requires that step.

@@ -233,3 +233,16 @@ def test_later_day_needs_no_decision_if_deleted_rows_have_no_remembered_range(cl
     table.refresh_files("--day-column", "seconds")
     table.put_file("2.parquet", id=[2], seconds=[start_seconds + 2 * 86_400])
     assert table.add_files(check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="a source has the merged range of its part")
+def test_plain_refresh_of_a_backup_adds_a_new_day_between_the_days_of_a_part(cloud):
+    table = Table(cloud)
+    for day in (1, 3):
+        table.put_file(f"{day}.parquet", id=[day], ts=[datetime(2026, 1, day)])
+    table.add_files()
+    table.optimize_files("--sort-by", "ts")
+    backup = copy_catalog(table)
+    table.put_file("2.parquet", id=[2], ts=[datetime(2026, 1, 2)])
+    backup.refresh_files()
+    assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3"]

@@ -478,3 +478,12 @@ def test_restore_of_a_removed_table_keeps_its_day_column(cloud):
     restore_table(table, number - 1)
     table.put_file("date=2026-01-08/a.parquet", id=[1, 3], ts=times)
     table.assert_refresh_fails("may repeat")
+
+
+def test_moved_file_whose_promotion_ended_is_not_dropped(cloud):
+    table, _, _ = end_promotion(cloud, is_sorted=False)
+    table.put_file("day=1/moved.parquet", id=[1])
+    table.delete_file("day=1/a.parquet")
+    table.refresh_files()
+    table.delete_file("day=1/moved.parquet")
+    table.assert_refresh_fails(f"now missing or overwritten: `{table.prefix}/day=1/moved.parquet`")

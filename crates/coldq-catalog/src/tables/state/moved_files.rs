@@ -70,8 +70,13 @@ impl<'a> AbsentFiles<'a> {
         self.moves.iter().map(|(file, _)| file.version.0)
     }
 
-    /// Makes `state` remember the bitmaps of the unmatched files, and the new keys of the other files with a bitmap.
+    /// Makes `state` remember the bitmaps of the unmatched files, and the new keys of the other files with a bitmap or
+    /// with the mark of an ended promotion.
     pub fn update_remembered_files(&self, state: &mut TableState) {
+        let marked_versions: HashSet<_> = state.unpromoted_files.iter().map(RememberedFile::get_version).collect();
+        let marked_moves = self.moves.iter().filter(|(file, _)| marked_versions.contains(&file.version));
+        let marks: Vec<_> = marked_moves.map(|(file, key)| RememberedFile::new(key, file.version.1, false)).collect();
+        state.unpromoted_files.extend(marks);
         let copy_version = |(key, etag): FileVersion<'_>| (key.to_owned(), etag.to_owned());
         let unmatched_files = self.unmatched_files.values().flatten();
         let mut bitmaps: HashMap<_, _> =
