@@ -476,7 +476,7 @@ def test_restore_of_a_removed_table_keeps_its_day_column(cloud):
     number = int(table.refresh_files("--day-column", "ts").stdout)
     table.cloud.run_command("table", "remove", "t")
     restore_table(table, number - 1)
-    table.put_file("date=2026-01-08/a.parquet", id=[1, 3], ts=times)
+    table.put_file("date=2026-01-08/a.parquet", id=[1, 2, 3], ts=times + times[:1])
     table.assert_refresh_fails("may repeat")
 
 
