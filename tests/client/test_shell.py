@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import termios
+import time
 
 import pexpect
 import pytest
@@ -245,6 +246,22 @@ def test_no_statement_starts_before_the_editor_has_read_up_to_ctrl_c(open_shell,
         shell.send(f"SELECT 1 AS n;\r{'x' * 3000}{chr(12) * 2000}\x03")
         # The kernel fills the terminal's queue asynchronously, so the command must not end before this echo.
         shell.expect_exact("AS n;")
+    shell.send("SELECT 0 AS n;\r")
+    shell.expect_exact('{"n":0}')
+    assert '{"n":1}' not in shell.before and "cancelled" not in shell.before
+
+
+def test_no_statement_starts_while_a_slow_terminal_delays_the_editor(open_shell, tmp_path):
+    os.mkfifo(tmp_path / "script.sql")
+    shell = open_shell()
+    shell.send(f".mode jsonl\r.read {tmp_path}/script.sql\r")
+    with (tmp_path / "script.sql").open("w"):
+        shell.send(f"SELECT 1 AS n;\r{'x' * 5000}#")
+        shell.expect_exact("#")
+        # The editor takes these bytes from the terminal's queue at once, and blocks in the output of Ctrl-L.
+        shell.send(f"{chr(12) * 100}\x03")
+        time.sleep(0.3)
+    time.sleep(1)
     shell.send("SELECT 0 AS n;\r")
     shell.expect_exact('{"n":0}')
     assert '{"n":1}' not in shell.before and "cancelled" not in shell.before

@@ -201,6 +201,17 @@ pub fn has_queued_bytes(min_byte_count: libc::c_int) -> bool {
     })
 }
 
+/// Whether a write to the terminal would block. Returns false unless [`QueuedInputMode`] is enabled.
+pub fn is_output_blocked() -> bool {
+    access_original_mode(|mode| {
+        mode.as_ref().is_some_and(|(terminal, _)| {
+            let mut request = libc::pollfd { fd: terminal.as_raw_fd(), events: libc::POLLOUT, revents: 0 };
+            // SAFETY: the descriptor and the pointer are valid during the call.
+            unsafe { libc::poll(&mut request, 1, 0) == 0 }
+        })
+    })
+}
+
 /// Runs `read_input` if the terminal's queue is full, since the kernel then no longer looks for Ctrl-C.
 /// Meanwhile Ctrl-C is a byte instead of a signal, so that `read_input` sees its position in the input.
 pub fn drain_full_queue<T>(read_input: impl FnOnce() -> T) -> Option<T> {

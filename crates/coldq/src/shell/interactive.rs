@@ -24,12 +24,14 @@ use rustyline::{
 
 use super::Shell;
 use super::editing::{HAS_EDITED_TEXT, HAS_NEW_EDIT, SqlHelper};
-use crate::input_mode::{FULL_QUEUE_BYTES, QueuedInputMode, drain_full_queue, has_queued_bytes, restore_input_mode};
+use crate::input_mode::{
+    FULL_QUEUE_BYTES, QueuedInputMode, drain_full_queue, has_queued_bytes, is_output_blocked, restore_input_mode,
+};
 use crate::terminal::{InterruptListener, exit_if_terminated, is_interruption, print_message};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The editor does not expose its own buffer, so that counts as empty after this long without an edit.
+/// The editor does not expose its own buffer, so that counts as empty if it sleeps after this long without an edit.
 const EDITOR_IDLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The editor reads Escape and the next key as one with Alt, however much later that follows.
 const INTERRUPT_KEYS: [KeyEvent; 2] =
@@ -41,6 +43,7 @@ struct InputQueue {
     /// True once the statement thread takes no further input.
     is_closed: bool,
     is_editor_reading: bool,
+    editor_thread_id: libc::pid_t,
     /// True once the editor has read ahead and stopped.
     has_editor_stopped: bool,
 }
@@ -52,12 +55,22 @@ impl InputQueue {
     }
 }
 
+/// Whether the editor waits for a CPU or for the terminal to take its output, and so may have unread bytes in its buffer.
+fn is_editor_delayed(thread_id: libc::pid_t) -> bool {
+    let is_awake = |status: String| !status.contains("\nState:\tS");
+    is_output_blocked() || std::fs::read_to_string(format!("/proc/self/task/{thread_id}/status")).is_ok_and(is_awake)
+}
+
 /// Takes the next input once no byte that may be Ctrl-C waits for the editor.
 fn wait_for_input(queue: &Mutex<InputQueue>) -> Option<String> {
     loop {
         let mut queue = queue.lock();
         let has_unread_bytes = match queue.is_editor_reading {
-            true => has_queued_bytes(1) || HAS_NEW_EDIT.swap(false, Ordering::Relaxed),
+            true => {
+                has_queued_bytes(1)
+                    || is_editor_delayed(queue.editor_thread_id)
+                    || HAS_NEW_EDIT.swap(false, Ordering::Relaxed)
+            }
             false => !queue.is_closed && !queue.has_editor_stopped && has_queued_bytes(FULL_QUEUE_BYTES),
         };
         if !has_unread_bytes {
@@ -189,7 +202,9 @@ impl Shell {
     /// Runs `input` and all that is read ahead meanwhile. Continues with the next input, if that has been read too.
     fn run_input(&mut self, editor: &mut LineEditor, input: String) -> Result<ControlFlow<(), Option<String>>> {
         let input_mode = QueuedInputMode::enable();
-        let queue = &Mutex::new(InputQueue { inputs: [input].into(), ..InputQueue::default() });
+        // SAFETY: `gettid` has no preconditions.
+        let editor_thread_id = unsafe { libc::gettid() };
+        let queue = &Mutex::new(InputQueue { inputs: [input].into(), editor_thread_id, ..InputQueue::default() });
         let printer = input_mode.as_ref().map(|_| editor.editor.create_external_printer()).transpose()?;
         let (listener, runtime) = (InterruptListener::start()?, tokio::runtime::Handle::current());
         let (end_sender, end_receiver) = mpsc::channel::<()>();
