@@ -96,6 +96,10 @@ class Operator:
                 decisions[key] = "--retire"
             else:
                 decisions[self.random.choice([key, key.rpartition("/")[0] + "/"])] = "--accept"
+        # Only an accepted file makes a refresh ask about the other files of the deleted day.
+        if outdated_rows and "--accept" not in decisions.values():
+            keys = (self.vendor.get_key(file) for day in sorted(days) for file in self.vendor.list_files(day))
+            decisions |= dict.fromkeys(filter(self.is_needed, keys), "--accept")
 
     def refresh_table(self, copied_keys: frozenset[str] = frozenset()) -> bool:
         """The vendor has announced `copied_keys` as copies of earlier files. Returns true if a decision was needed."""
