@@ -22,7 +22,7 @@ On AWS, reading a gap of 1 MB at the sustained link costs as much billed time as
 A scan keeps a window of bytes full with the requests that its rate share has or will gain meanwhile. The window therefore sets the size of requests. It follows the delay
 of units beyond their transfer at 55 MiB/s: it grows below 0.4 s, loses its gap bytes above that, and loses needed bytes above 0.7 s.
 
-Seconds over the optimum, in the model of `coldq-scan/tests/scan/pacing.rs`:
+Seconds over the optimum, in the model of `coldq-scan/tests/pacing.rs`:
 
 | Tasks on the prefix | Rule 3 at 20, 75, 130 and 250 MB/s | The window |
 |---|---|---|

@@ -48,7 +48,7 @@ Three rules were built in turn.
    Scaling the 16 MiB with the throughput gained nothing in the model; the cluster runs of this rule had that variant.
 3. **Merge so that the rate and the measured link finish the remaining work together** (since replaced by [the prefetch window](prefetch-window.md)).
 
-Modelled in `coldq-scan/tests/scan/pacing.rs`, as seconds for one task with 300 such row groups:
+Modelled in `coldq-scan/tests/pacing.rs`, as seconds for one task with 300 such row groups:
 
 | Tasks on the prefix | At 20 MB/s: limit | Rule 2 | Rule 3 | At 75 MB/s: limit | Rule 2 | Rule 3 |
 |---|---|---|---|---|---|---|

@@ -4,6 +4,6 @@ mod catalog;
 mod catalog_size;
 mod decoding;
 mod fixture;
-mod pacing;
 mod requests;
+mod task_runner;
 mod tasks;

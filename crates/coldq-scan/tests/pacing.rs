@@ -1,4 +1,12 @@
 //! How a task with a small share of the request rate trades requests for bytes, on a paused clock.
+//!
+//! All scans of a process share one read-ahead budget. So these tests have their own program, and run one at a time.
+
+#[path = "scan/fixture.rs"]
+#[expect(dead_code, reason = "the other test program uses the rest")]
+mod fixture;
+#[path = "scan/task_runner.rs"]
+mod task_runner;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +21,9 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::fixture::{Fixture, encode_id_file, encode_wide_file, plan_scan, run_query};
-use crate::tasks::run_tasks;
+use crate::task_runner::run_tasks;
+
+static READ_AHEAD_BUDGET: Mutex<()> = Mutex::const_new(());
 
 /// Delivers responses one after another.
 #[derive(Debug)]
@@ -84,6 +94,7 @@ impl ObjectStore for SlowLink {
 
 #[tokio::test(start_paused = true)]
 async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
+    let _budget = READ_AHEAD_BUDGET.lock().await;
     let (mut fixture, session) = Fixture::load_files(vec![encode_wide_file(1_250_000, 25_000); 6]).await?;
     let (scan, store) = (plan_scan(&session, "SELECT id FROM t").await?, fixture.store.clone());
     for (task_count, bytes_per_second) in itertools::iproduct!([50, 165, 500, 2000], [20e6, 75e6, 130e6, 250e6]) {
@@ -123,6 +134,7 @@ fn compute_best_seconds(
 
 #[tokio::test(start_paused = true)]
 async fn a_throttled_task_makes_larger_requests() -> Result<()> {
+    let _budget = READ_AHEAD_BUDGET.lock().await;
     for row_count in [25_000, 500] {
         let (mut fixture, session) = Fixture::load_files(vec![encode_wide_file(row_count * 100, row_count); 6]).await?;
         let (scan, store) = (plan_scan(&session, "SELECT id FROM t").await?, fixture.store.clone());
@@ -172,6 +184,7 @@ async fn measure_throttled_fraction(query_count: u64) -> Result<f64> {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "too many requests were throttled")]
 async fn forty_scans_of_one_directory_are_seldom_throttled() {
+    let _budget = READ_AHEAD_BUDGET.lock().await;
     assert!(measure_throttled_fraction(1).await.unwrap() < 0.2, "control");
     let fraction = measure_throttled_fraction(40).await.unwrap();
     assert!(fraction < 0.2, "too many requests were throttled: fraction={fraction}");
@@ -189,6 +202,7 @@ async fn scan_through_link(bytes_per_second: f64, tail_latency: Duration) -> Res
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_keeps_a_congested_link_busy_with_a_short_queue() -> Result<()> {
+    let _budget = READ_AHEAD_BUDGET.lock().await;
     let (link, seconds) = scan_through_link(4e6, Duration::ZERO).await?;
     let max_queue_time = link.queue_times.lock().await[50..].iter().copied().max().unwrap();
     assert!(seconds < 1.05 * 160.0 && max_queue_time.as_secs() < 2, "seconds={seconds}, {max_queue_time:?}");
@@ -197,6 +211,7 @@ async fn a_scan_keeps_a_congested_link_busy_with_a_short_queue() -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_reads_further_ahead_behind_slow_requests() -> Result<()> {
+    let _budget = READ_AHEAD_BUDGET.lock().await;
     let (_, seconds) = scan_through_link(64e6, Duration::from_secs(1)).await?;
     assert!(seconds < 1.3 * 10.0, "seconds={seconds}");
     Ok(())
