@@ -1,6 +1,6 @@
 # Ibis returned bars without their zone, and refused frames with nanoseconds
 
-Found by the model that tested analysts' use. The tests of the fixes are the last three of `tests/client/test_ibis.py`.
+Found by the model that tested analysts' use. The tests of the fixes are the last two of `tests/client/test_ibis.py`.
 
 ## ANA4
 
@@ -13,9 +13,10 @@ Found by the model that tested analysts' use. The tests of the fixes are the las
 
 - Symptom: `create_table`, `insert` and `memtable` raised `ArrowInvalid` for a frame that `execute` had returned.
 - Cause: Ibis infers microseconds for every timestamp column of a frame.
-- Fix: a zoned column with nanoseconds is registered with them. `insert` refuses it for a column of microseconds, so that the earlier error does not become a silent loss.
+- Undone: a zoned column was registered with nanoseconds if a value had some. The model that tested that found two silent faults, which are worse than the refusal.
+  Outside UTC, one added nanosecond moved a naive literal by five hours (FXV2), and `insert` cut the nanoseconds of a filtered frame (FXV1).
 - Rejected: the frame's unit. It would change the types of the tables that programs create now from pandas 2, whose default is `ns`.
-- Not changed: a naive column with nanoseconds is still refused, because its digits would [decide its zone](stored-naive-timestamp-lost-its-zone.md).
+- Now: the refusal names the column and the remedy, `pyarrow.table(frame)`. It also covers a column of objects, which was cut silently (FXV3, by the same model).
 
 ## ANA5, open
 

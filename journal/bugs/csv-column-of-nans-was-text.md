@@ -6,3 +6,5 @@
 - Fix: `NaN`, `nan` and `inf`, as programs print them, count like a digit. Other spellings alone, such as `NAN`, `Nan` and `Infinity`, stay text. The check covers only inferred columns.
 - Cost: text after such a sample now fails the statement, as any value does that does not fit its column.
 - Tests: `test_column_whose_sample_has_no_finite_number_is_numeric` and the one before it in `tests/csv/test_csv_patterns.py`.
+- Open (FXV4, by the model that tested this fix): after a sample of only `nan`, later codes that all parse as numbers, such as `+14155550123`, become floats, as after any sample of floats.
+  The fix stays, since numbers are likelier there than numeric codes, and as text they compared wrongly. A sample of only `Inf` or `Infinity` still gives text.

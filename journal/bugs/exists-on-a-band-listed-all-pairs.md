@@ -11,3 +11,4 @@
 - Checked: 210 random `EXISTS` queries on bands equal DuckDB's.
 - Tests: `test_exists_on_a_wide_band_finishes` and the one after it in `tests/joins/test_band_forms.py`.
 - Not changed: a band of strings with a key is still a hash join ([FXP8](estimates-chose-quadratic-joins.md)). The index would no longer test all its candidates, but that plan was not measured.
+- Open (FXV5, by the model that tested this fix): a row that never matches, as a short interval or a NULL under `<>`, is still visited for each probe row in its band. 079effeb times out there too. No fix was tried.

@@ -20,6 +20,9 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | [SQL4, SQL5](bands-list-pairs-or-exhaust-memory.md) | Some band aggregates list their pairs | the same |
 | [USR1, USR2](estimates-chose-quadratic-joins.md) | An aggregate of disjoint intervals, of a band with fewer matches than horizons, or of a sparse self-join on a bucket is slower than its pairs | the same |
 | [FXP5, FXP8](estimates-chose-quadratic-joins.md) | A band of strings is indexed although its key is unique, and not indexed in an `EXISTS` with a key or behind a possible guard | the same |
+| [FXV4](csv-column-of-nans-was-text.md) | Numeric codes become floats after a CSV sample of only `nan` | `test_csv_issues.py` |
+| [FXV5](exists-on-a-band-listed-all-pairs.md), [FXV6](asof-condition-blocked-pruning.md) | `EXISTS` on a wide band is quadratic in rows that never match. A right key's filter prunes no ASOF join with a condition on both inputs | `test_join_condition_issues.py` |
+| [ANA7](connectors-lost-zones-and-nanoseconds.md) | Ibis refuses a pandas frame with nanoseconds | `test_ibis_issues.py` |
 | [ANA10](string-aggregate-buffers-a-large-input.md) | A string aggregate of a bucket join buffers its large input | `test_join_condition_issues.py` |
 | [FXN4](stored-naive-timestamp-lost-its-zone.md), [ANA5](connectors-lost-zones-and-nanoseconds.md) | A naive timestamp's unit decides its zone in a catalog table, and fails it beside the year 9999. ADBC cuts a parameter's nanoseconds | `test_parameter_issues.py` |
 

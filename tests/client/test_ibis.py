@@ -372,15 +372,19 @@ def test_fetched_start_of_a_bar_selects_that_bar(backend, time_zone):
         assert (first_start.tzinfo is None) == (time_zone == "UTC")
 
 
-def test_zoned_frame_keeps_its_nanoseconds(backend):
-    frame = pandas.DataFrame({"ts": [TIMESTAMP, None]})
-    table = backend.create_table("nanosecond_ticks", frame)
-    backend.insert("nanosecond_ticks", frame)
-    assert table.semi_join(ibis.memtable(frame), "ts").ts.to_list() == [TIMESTAMP] * 2
+@pytest.mark.parametrize("name", ["zoned", "objects", "naive"])
+def test_frame_with_nanoseconds_is_refused_with_a_remedy_that_keeps_them(backend, name):
+    times = {
+        "zoned": [TIMESTAMP] * 2,
+        "objects": [TIMESTAMP.tz_convert(zone) for zone in ["America/New_York", "Europe/London"]],
+        "naive": [TIMESTAMP.tz_localize(None)] * 2,
+    }
+    frame, table_name = pandas.DataFrame({"ts": times[name]}), f"{name}_nanosecond_ticks"
+    table = backend.create_table(table_name, pa.table(pandas.DataFrame({"ts": [TIMESTAMP]})))
+    for source in [frame, ibis.memtable(frame).filter(ibis._.ts.notnull())]:
+        with pytest.raises(ibis.common.exceptions.IbisInputError, match=r"has nanoseconds.*pyarrow\.table"):
+            backend.insert(table_name, source)
 
+    backend.insert(table_name, pa.table(frame.assign(ts=pandas.to_datetime(frame.ts, utc=True))))
 
-def test_nanoseconds_of_a_frame_are_not_inserted_as_microseconds(backend):
-    table = backend.create_table("microsecond_ticks", pandas.DataFrame({"ts": [TIMESTAMP.floor("us")]}))
-    with pytest.raises(ibis.common.exceptions.IbisInputError, match="has nanoseconds"):
-        backend.insert("microsecond_ticks", pandas.DataFrame({"ts": [TIMESTAMP]}))
-    assert table.count().execute() == 1
+    assert table.ts.to_list() == [TIMESTAMP] * 3

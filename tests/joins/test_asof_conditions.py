@@ -142,6 +142,15 @@ def test_filter_on_the_left_date_prunes_both_inputs(ticks, join_type, condition)
     assert scans and scans == expected_scans
 
 
+@pytest.mark.parametrize("row_filter", ["t.code::INT > 0", "t.size * 2 > 0"])
+def test_where_does_not_fail_in_a_row_without_a_match(cloud, tmp_path, row_filter):
+    columns = {"k": [1, 2], "ts": [9, 9], "venue": ["X", "X"], "code": ["5", "n/a"], "size": [1, 2**63 - 1]}
+    cloud, _ = add_files(cloud, tmp_path, {"0.parquet": columns})
+    sql = f"""SELECT t.k FROM t ASOF JOIN (VALUES (1, 5, 'Y')) q(k, ts, venue)
+        ON t.k = q.k AND t.ts >= q.ts AND t.venue <> q.venue WHERE {row_filter}"""
+    assert read_values(cloud, sql) == [1]
+
+
 def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):
     condition = "a.k = b.k AND a.ts >= b.ts AND (a.ts + b.ts + c.x) % 5 = 1"
     check_join(dataset, "INNER", condition, ">=", 3, left_input="a JOIN b c ON a.id = c.id")

@@ -32,3 +32,14 @@ print(len(ibis.connect("coldq://").execute(trades.asof_join(quotes, "ts", tolera
 def test_asof_join_with_a_tolerance_has_each_left_row_once(cloud, package_path):  # noqa: F811
     environment = build_environment({**cloud.variables, "PYTHONPATH": str(package_path)})
     assert subprocess.check_output([sys.executable, "-c", TOLERANCE_SCRIPT], env=environment, text=True) == "2\n"
+
+
+FRAME_SCRIPT = """import ibis, pandas
+frame = pandas.DataFrame({"ts": [pandas.Timestamp("2026-01-05 14:30:00.000000500Z")]})
+print(ibis.connect("coldq://").execute(ibis.memtable(frame)).ts[0].nanosecond)"""
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="Ibis infers microseconds for a frame")
+def test_frame_with_nanoseconds_is_accepted(cloud, package_path):  # noqa: F811
+    environment = build_environment({**cloud.variables, "PYTHONPATH": str(package_path)})
+    assert subprocess.check_output([sys.executable, "-c", FRAME_SCRIPT], env=environment, text=True) == "500\n"

@@ -39,3 +39,21 @@ def test_string_aggregate_of_few_rows_in_a_bucket_join_stays_a_hash_join(cloud, 
     sql = """EXPLAIN SELECT a.size, max(b.venue) FROM t a
         JOIN t b ON date_trunc('minute', a.ts) = date_trunc('minute', b.ts) WHERE b.size > 50000 GROUP BY 1"""
     assert "BandAggregateExec" not in cloud.run_command("query", sql).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only filters on left columns move below the ranking")
+def test_filter_on_a_right_key_prunes_an_asof_join_with_a_condition_on_both_inputs(cloud, tmp_path):
+    columns = {"ts": range(20), "venue": ["A", "B"] * 10}
+    cloud, _ = add_files(cloud, tmp_path, {f"day={day}/0.parquet": columns for day in range(4)})
+    sql = """EXPLAIN SELECT sum(b.ts) FROM t a
+        ASOF JOIN t b ON a.day = b.day AND a.ts >= b.ts AND a.venue <> b.venue WHERE b.day = 1"""
+    assert "files=4/4" not in cloud.run_command("query", sql).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="a row that never matches is paired with its whole band")
+def test_exists_on_a_wide_band_finishes_if_some_rows_never_match(cloud):
+    """The rows with a NULL have about 10^11 pairs."""
+    sql = """SELECT count(*) FROM (SELECT i AS ts, nullif(i % 7, 0) AS venue FROM range(2000000) r(i)) q
+        WHERE EXISTS (FROM (SELECT -i AS opened, 2000000 + i AS closed, i % 7 AS venue FROM range(400000) r(i)) o
+                      WHERE q.ts BETWEEN o.opened AND o.closed AND q.venue <> o.venue)"""
+    assert cloud.run_query(sql, worker_count=1, timeout_seconds=5).table[0][0].as_py() == 1_714_285

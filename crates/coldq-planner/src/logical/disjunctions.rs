@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use itertools::Itertools;
 
 /// Returns true if `operand` has a call, other than a cast to a wider type.
-fn can_fail(operand: &Expr, schema: &DFSchema) -> bool {
+pub(super) fn can_fail(operand: &Expr, schema: &DFSchema) -> bool {
     let is_fallible = |node: &Expr| {
         let Expr::ScalarFunction(call) = node else { return Ok(false) };
         if call.name() != "monotonic_cast" {

@@ -19,6 +19,8 @@ use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
+use super::disjunctions::can_fail;
+
 /// The expression nodes that moving one conjunct below one projection may duplicate.
 const MAX_REPEATED_NODE_COUNT: usize = 200;
 
@@ -57,8 +59,9 @@ impl OptimizerRule for PushDownSafeFilters {
             && let Some(left) = find_ranked_asof_input(window)
         {
             let is_left_column = |column: &Column| left.schema().has_column(column);
-            let (left_conjuncts, others): (Vec<_>, Vec<_>) =
-                movable.iter().partition(|conjunct| conjunct.column_refs().into_iter().all(is_left_column));
+            let (left_conjuncts, others): (Vec<_>, Vec<_>) = movable.iter().partition(|conjunct| {
+                conjunct.column_refs().into_iter().all(is_left_column) && !can_fail(conjunct, left.schema())
+            });
             if let Some(predicate) = combine_conjuncts(left_conjuncts) {
                 let input = Arc::new(add_filter((*window.input).clone(), predicate)?);
                 let window = LogicalPlan::Window(Window { input, ..window.clone() });

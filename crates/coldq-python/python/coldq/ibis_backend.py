@@ -22,7 +22,7 @@ import coldq
 from coldq.conversion import NANOSECONDS_BY_UNIT, check_times, convert_intervals, convert_to_pandas, convert_to_polars
 from coldq.ibis_decimals import choose_decimal_type, install_decimal_normalization
 from coldq.ibis_results import convert_result, is_lossy_conversion
-from coldq.ibis_timestamps import check_timestamp_literals, install_normalization, list_nanosecond_columns
+from coldq.ibis_timestamps import check_frame_timestamps, check_timestamp_literals, install_normalization
 from coldq.inputs import fold_name
 from coldq.iteration import require_complete_iteration
 from coldq.options import create_catalog_url, parse_url_options
@@ -203,8 +203,8 @@ class Backend(SQLBackend):
             return super().sql(self.compile(table.select(columns)), schema=declared_schema)
 
     def _register_in_memory_table(self, op: ops.InMemoryTable) -> None:
-        wide_types = {name: op.schema[name].copy(scale=9) for name in list_nanosecond_columns(op)}
-        self.con.register_table(op.name, op.data.to_pyarrow(ibis.schema({**op.schema, **wide_types})))
+        check_frame_timestamps(op)
+        self.con.register_table(op.name, op.data.to_pyarrow(op.schema))
 
     def _run_pre_execute_hooks(self, expression: ibis.Expr) -> None:
         check_timestamp_literals(expression)
@@ -330,13 +330,8 @@ class Backend(SQLBackend):
         self, *, target: str, source: ibis.Table, db: str | None = None, catalog: str | None = None
     ) -> Any:
         """Ibis inserts by position once one name differs, even by its case, and so may swap the other columns."""
-        schema = self.get_schema(target, catalog=catalog, database=db)
-        names = match_columns(source.columns, schema.names, f"table {target!r}")
-        nanosecond_names = list_nanosecond_columns(source.op())
-        for source_name, name in zip(source.columns, names, strict=False):
-            if source_name in nanosecond_names and getattr(schema[name], "scale", None) != 9:
-                raise IbisInputError(f"column {source_name!r} has nanoseconds, which {target}.{name} lacks; round them")
-        return names
+        names = self.get_schema(target, catalog=catalog, database=db).names
+        return match_columns(source.columns, names, f"table {target!r}")
 
     def _build_insert_from_table(self, *, target: str, source: ibis.Table, db: Any = None, catalog: Any = None) -> str:
         """The default parses the compiled query again, and so respells the text of `sql`."""

@@ -1,4 +1,4 @@
-"""Keeps the nanoseconds of timestamp literals and frames, which Ibis discards while it builds an expression."""
+"""Keeps or refuses the nanoseconds of literals and frames, which Ibis discards while it builds an expression."""
 
 import re
 from datetime import datetime
@@ -9,7 +9,7 @@ import ibis.expr.operations as ops
 import numpy
 import pandas
 from ibis.common import temporal
-from ibis.common.exceptions import UnsupportedOperationError
+from ibis.common.exceptions import IbisInputError, UnsupportedOperationError
 
 
 def normalize_datetime(value: Any) -> datetime:
@@ -46,14 +46,20 @@ def check_timestamp_literals(expression: ibis.Expr) -> None:
             )
 
 
-def list_nanosecond_columns(table: ops.Relation) -> list[str]:
-    """Returns the zoned columns of a pandas frame that have nanoseconds, but for which Ibis has inferred microseconds.
+def has_nanoseconds(column: pandas.Series) -> bool:
+    if pandas.api.types.is_object_dtype(column):
+        return any(isinstance(value, pandas.Timestamp) and value.nanosecond for value in column)
+    return pandas.api.types.is_datetime64_any_dtype(column) and bool(column.dt.nanosecond.gt(0).any())
 
-    A naive column is left out, because its last digits would then decide its zone.
-    """
-    frame = getattr(table.data, "obj", None) if isinstance(table, ops.InMemoryTable) else None
+
+def check_frame_timestamps(table: ops.InMemoryTable) -> None:
+    """Refuses a column of a pandas frame that has nanoseconds, but for which Ibis has inferred microseconds."""
+    frame = getattr(table.data, "obj", None)
     if not isinstance(frame, pandas.DataFrame):
-        return []
-    names = [name for name, dtype in table.schema.items() if dtype.is_timestamp() and dtype.scale is None]
-    zoned_names = [name for name in names if isinstance(frame.dtypes.get(name), pandas.DatetimeTZDtype)]
-    return [name for name in zoned_names if frame[name].dt.nanosecond.max() > 0]
+        return
+    for name, dtype in table.schema.items():
+        if dtype.is_timestamp() and dtype.scale != 9 and name in frame and has_nanoseconds(frame[name]):
+            raise IbisInputError(
+                f"column {name!r} has nanoseconds, but Ibis gives the timestamps of a pandas frame microseconds; "
+                "pass pyarrow.table(frame), after pandas.to_datetime(column, utc=True) for a column of objects"
+            )
