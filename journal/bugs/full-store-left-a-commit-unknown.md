@@ -51,7 +51,7 @@ No false "nothing was committed" followed: a catalog commit and the publication 
 
 **Fix.** A `CreationState` outlives the attempts, and the outcome is reported as unknown. `gc` still takes that error for a full store, and deletes the scratch first.
 
-**Test.** `test_cancellation_is_unknown_if_a_507_follows_an_unanswered_put`.
+**Test.** `test_cancellation_is_unknown_if_a_refusal_follows_an_unanswered_put`.
 
 ## Only 507s, and unknown at the deadline
 
@@ -64,3 +64,31 @@ No false "nothing was committed" followed: a catalog commit and the publication 
 **What remains is correct.** If each 507 takes 3 s, a PUT is usually in flight at the deadline, and may succeed. Not sending it would need a guess of its duration.
 
 **Tests.** `test_refused_commit_has_a_known_outcome_at_its_deadline`. `test_commit_with_a_put_in_flight_after_a_507_is_unknown_at_its_deadline` lets that PUT take effect afterwards.
+
+## An unanswered PUT made a 507 retryable
+
+**Found by** the model that tested the fix for an unanswered PUT of an outcome. FXU1, FXU2 and the lost hint were regressions of that fix.
+
+| ID | Symptom |
+|---|---|
+| FXU1 | After one 500 and then 507s, `gc` exited with an unknown outcome and deleted nothing |
+| FXU2 | With a 500 among the 507s, a write that had launched no worker waited for its whole timeout, and was unknown |
+| FXU4 | `cancel` printed a plain error, although its first PUT could take effect, if an earlier release had launched the query or a later PUT got 400 or 403. That 507 lacked the hint to run `gc` |
+
+**Cause.** The error's kind, `Conflict`, carried two facts: "a PUT may be stored" and "repeat the request". So the 507 was never final, and a `Rejected` error could not be unknown.
+The error of an unknown outcome was also rebuilt without its status, which `gc` reads.
+
+**Fix.** `CloudError::may_be_stored` carries the first fact, and a 507 is final as before. The client reports an unknown outcome for that flag, and repeats a commit only after a retryable error.
+A submission that launched no worker reports its own error, since the late PUT could only store that same failure. One that did stays unknown.
+
+**Tests.** `test_gc_deletes_scratch_if_507s_follow_an_unanswered_put`, `test_write_to_a_full_store_with_500s_fails_before_its_timeout`, and the cancellation's test above.
+The cancellation of an earlier release's query was checked only with the finder's script, which needs that release.
+
+## Open: a running query waits for its timeout
+
+**Found by** the same model, FXU5. On a disk that falls under 64 MiB after the launch, a query of 3 s took all 120 s of its timeout, and said that the store did not answer.
+
+**Cause**, from the code and the workers' log. Only a stored outcome ends a query, and every PUT is refused. `commit_result` takes the final 507 for a transient error, and a supervisor gives up only after 8 crashes of one worker.
+
+No fix was built. Failing the task at once is not enough, since the failure's PUT gets 507 too. The client would have to report an unknown outcome on a worker's word, and so abandon a query that can still succeed once there is space.
+That changes the workers' replies and the supervisor, which was judged riskier than a late report. The expected failure is `test_query_whose_outcome_gets_507_ends_before_its_timeout`.

@@ -15,5 +15,8 @@ The model that tested the store afterwards (COR1) lost all 9 objects in the same
 A damaged one now is too, and a disk with blocks but no marker directory gets empty markers at its start. Treating every missing marker so was rejected: a new node that restarts before it has recorded its index would keep its garbage.
 The test is `blocks_have_no_owner_without_the_marker_directory_or_with_a_damaged_marker`.
 
+The model that tested that fix (FXU3) lost them once more: 75d8752 had opened the disks while the index was down, and left an empty marker directory.
+Now a file of its own, `founded-groups.upgraded`, records that the empty markers were given. The test is `blocks_have_no_owner_if_an_earlier_release_left_the_marker_directory_empty`.
+
 **Limits.** A disk that holds only garbage at the upgrade keeps it. A table that an earlier release added on a result still opens and refreshes, and the changelog says to copy it.
 A write has no time from its client, so a clock that is a day *behind* where its files are stored still makes it look old. Its commit then fails, and says so.

@@ -40,6 +40,7 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | Symptom | Expected failure |
 |---|---|
 | [Deletions on a disk without a free byte can wait](../store-full-disks.md#evidence-and-limits) | `test_full_disk_issues.py`, marked `slow` |
+| [A running query whose outcome gets 507 waits for its timeout](full-store-left-a-commit-unknown.md#open-a-running-query-waits-for-its-timeout), FXU5 | `test_full_disk_issues.py` |
 | [Queued wide queries time out](../admission.md#measurements) | `queued_query_is_answered_or_is_refused_before_its_start`, in the simulation |
 | [Dozens of scans of one directory are throttled](throttled-scans-keep-small-requests.md) | `forty_scans_of_one_directory_are_seldom_throttled`, on a paused clock |
 

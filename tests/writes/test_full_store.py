@@ -1,5 +1,6 @@
 """A write that keeps getting 507 fails with that error, and says whether it has changed anything."""
 
+import itertools
 import threading
 import time
 import uuid
@@ -8,8 +9,13 @@ from dataclasses import replace
 import pytest
 
 from harness.objects import list_paths
+from harness.process import wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request, start_proxy
+
+ENDLESS_SQL = (
+    "SELECT sum(levenshtein(repeat(range::VARCHAR, 200), repeat((7 * range)::VARCHAR, 200))) FROM range(10000000)"
+)
 
 
 def run_with_handler(cloud, handler, sql, timeout="60s"):
@@ -186,24 +192,71 @@ def test_commit_with_a_put_in_flight_after_a_507_is_unknown_at_its_deadline(view
     view_cloud.run_command("query", "FROM second_view")
 
 
-def test_cancellation_is_unknown_if_a_507_follows_an_unanswered_put(tmp_path):
-    failed_requests = []
+class UnansweredOutcome:
+    """Answers the first PUT of an outcome with 500, and the later ones with `status` and `code`."""
 
-    def fail_outcome(request):
-        if request.method != "PUT" or "/outcomes/" not in request.path:
+    def __init__(self, status=507, code="InsufficientStorage"):
+        self.status, self.code, self.failed_requests = status, code, []
+
+    def __call__(self, request):
+        if not is_outcome_put(request):
             return forward_request(request)
-        failed_requests.append(request)
-        is_first = failed_requests[0] is request
-        return create_s3_error(500, "InternalError") if is_first else create_s3_error(507, "InsufficientStorage")
+        self.failed_requests.append(request)
+        is_first = self.failed_requests[0] is request
+        return create_s3_error(500, "InternalError") if is_first else create_s3_error(self.status, self.code)
 
-    sql = "SELECT sum(levenshtein(repeat(range::VARCHAR, 200), repeat((7 * range)::VARCHAR, 200))) FROM range(10000000)"
+
+def is_outcome_put(request):
+    return request.method == "PUT" and "/outcomes/" in request.path
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "expected_cause"),
+    [
+        (507, "InsufficientStorage", "run `coldq gc`"),
+        (400, "ExpiredToken", "ExpiredToken"),
+        (403, "AccessDenied", "403"),
+    ],
+)
+def test_cancellation_is_unknown_if_a_refusal_follows_an_unanswered_put(tmp_path, status, code, expected_cause):
     with start_proxied_cloud(tmp_path) as proxied:
         cloud = proxied.cloud
-        query_id = cloud.run_command("query", sql, "--workers", 1, "--timeout=120s", "--detach").stdout.strip()
-        proxied.client_proxy.handler = fail_outcome
+        query_id = cloud.run_command("query", ENDLESS_SQL, "--workers", 1, "--timeout=120s", "--detach").stdout.strip()
+        proxied.client_proxy.handler = handler = UnansweredOutcome(status, code)
 
         process = cloud.run_command("cancel", query_id, check=False)
 
-        assert forward_request(failed_requests[0]).status == 200
+        assert forward_request(handler.failed_requests[0]).status == 200
         assert "cancelled" in cloud.run_command("result", query_id, check=False).stderr
-    assert process.returncode != 0 and "unknown" in process.stderr, process.stderr
+    assert process.returncode != 0 and "unknown" in process.stderr and expected_cause in process.stderr, process.stderr
+
+
+def test_gc_deletes_scratch_if_507s_follow_an_unanswered_put(tmp_path):
+    def refuse_outcomes(request):
+        return refuse_puts(request) if is_outcome_put(request) else forward_request(request)
+
+    with start_proxied_cloud(tmp_path) as proxied:
+        cloud, proxied.worker_proxy.handler = proxied.cloud, refuse_outcomes
+        cloud.run_command("query", ENDLESS_SQL, "--workers", 1, "--timeout=10s", "--detach")
+        deadline = time.monotonic() + 10
+        wait_until(cloud.list_scratch_keys, "the query has scratch")
+        wait_until(lambda: time.monotonic() > deadline + 2, "the query is overdue")
+        wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "the workers have exited")
+        proxied.client_proxy.handler = handler = UnansweredOutcome()
+
+        process = cloud.run_command("gc", check=False)
+
+        assert len(handler.failed_requests) > 1 and cloud.list_scratch_keys() == [], process.stderr
+
+
+def test_write_to_a_full_store_with_500s_fails_before_its_timeout(view_cloud):
+    put_numbers = itertools.count(1)
+
+    def fail_puts(request):
+        is_500 = request.method == "PUT" and next(put_numbers) % 3 == 0
+        return create_s3_error(500, "InternalError") if is_500 else refuse_puts(request)
+
+    process = run_with_handler(view_cloud, fail_puts, "CREATE TABLE t AS SELECT 1 AS n", "100s")
+
+    assert process.returncode != 0 and "add disk space" in process.stderr and "unknown" not in process.stderr
+    assert view_cloud.run_command("query", "FROM t", check=False).returncode != 0

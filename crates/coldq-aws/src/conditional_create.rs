@@ -94,7 +94,7 @@ impl CreationState {
                 }
             }
             if is_rejected || !should_retry(&error, self) {
-                return Err(error);
+                return Err(CloudError { may_be_stored: self.may_be_stored, ..error });
             }
             sleep(RETRY_DELAY).await;
         }

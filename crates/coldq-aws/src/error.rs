@@ -30,11 +30,14 @@ pub struct CloudError {
     pub(crate) code: Box<str>,
     /// The keys that a deletion left, if it deleted the others.
     pub(crate) failed_keys: Vec<String>,
+    /// True if a conditional creation ended with this error, and one of its PUTs may still take effect.
+    pub may_be_stored: bool,
 }
 
 impl CloudError {
     pub fn new(kind: CloudErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), status_code: None, code: Box::default(), failed_keys: Vec::new() }
+        let message = message.into();
+        Self { kind, message, status_code: None, code: Box::default(), failed_keys: Vec::new(), may_be_stored: false }
     }
 
     /// Returns true if the request certainly changed nothing.

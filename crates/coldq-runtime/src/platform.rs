@@ -204,12 +204,7 @@ impl Platform {
             }
             match result.map_err(|error| full_store_timer.reject_if_store_stays_full(error)) {
                 Err(error) if error.is_store_full() && started_at.elapsed() >= self.retry_timeout => {
-                    // `Conflict` says that an earlier conditional PUT may still take effect.
-                    return Err(if error.kind == CloudErrorKind::Conflict {
-                        error
-                    } else {
-                        error.reject_if_store_full()
-                    });
+                    return Err(error.reject_if_store_full());
                 }
                 Err(error) if error.is_retryable() && started_at.elapsed() < self.retry_timeout => {
                     tracing::debug!(%error, failure_count, "repeating a request");

@@ -181,8 +181,9 @@ impl QueryClient {
         let prepare_launch =
             async { futures::try_join!(store_record_if(is_record_first), query.prepare_plan()).map(drop) };
         let mut stored = limit_submission(query.wait_until_timeout_due(), &request.interrupt, prepare_launch).await;
-        let supervised = SupervisedQuery::launch(query.clone(), if stored.is_ok() { roots } else { 0..0 });
-        if stored.is_ok() {
+        let is_launched = stored.is_ok();
+        let supervised = SupervisedQuery::launch(query.clone(), if is_launched { roots } else { 0..0 });
+        if is_launched {
             let store_query = async {
                 futures::try_join!(store_record_if(!is_record_first), store_scratch(&query, blob_parts)).map(drop)
             };
@@ -200,6 +201,12 @@ impl QueryClient {
                 // Workers may have started, or the record may be stored, so only the stored outcome tells whether the query has failed.
                 let outcome = match supervised.retry_failure_commit(failure, &request.interrupt).await {
                     Err(RuntimeError::Cloud(_)) if !error.is_retryable() => return Err(error.into()),
+                    // No worker has started, and a PUT that takes effect late stores this same failure.
+                    Err(RuntimeError::OutcomeUnknown { cause, .. })
+                        if !is_launched && !error.is_retryable() && !cause.is_retryable() =>
+                    {
+                        return Err(error.into());
+                    }
                     outcome => outcome?,
                 };
                 // The outcome may be the other query's. If that still ran, it has now failed instead of mixing their tasks.
@@ -297,7 +304,12 @@ impl QueryClient {
     ) -> Result<Outcome, RuntimeError> {
         let finished_unix_ms = self.platform.synchronize_clock().get_unix_ms();
         let outcome = Outcome { finished_unix_ms, result: Err(failure), statistics: Default::default() };
-        Ok(create_outcome(&self.platform, &self.deployment, query_id, outcome).await?.outcome)
+        match create_outcome(&self.platform, &self.deployment, query_id, outcome).await {
+            Err(RuntimeError::Cloud(cause)) if cause.may_be_stored => {
+                Err(RuntimeError::OutcomeUnknown { query_id, cause })
+            }
+            result => Ok(result?.outcome),
+        }
     }
 
     /// Returns true if the deadline of `record` has passed by both this machine's clock and the store's.
@@ -314,7 +326,9 @@ impl QueryClient {
         }
         let failure = describe_timeout(started_unix_ms..deadline_unix_ms);
         match self.commit_failure(stored, failure.clone()).await {
-            Err(RuntimeError::Cloud(error)) if error.is_access_denied() => {
+            Err(RuntimeError::Cloud(cause) | RuntimeError::OutcomeUnknown { cause, .. })
+                if cause.is_access_denied() =>
+            {
                 let outcome = read_outcome(&self.platform, &self.deployment, stored.record.query_id).await?;
                 outcome.map(Some).ok_or(RuntimeError::TimeoutNotStored(failure))
             }

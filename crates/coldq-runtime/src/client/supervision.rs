@@ -146,8 +146,8 @@ impl SupervisedQuery {
         match result {
             Ok(outcome) => Ok(self.record_outcome(outcome).await),
             Err(failure) => match self.retry_failure_commit(failure, &CancellationToken::new()).await {
-                Err(RuntimeError::Cloud(error))
-                    if error.is_access_denied() && !self.query.is_lease_holder.load(Ordering::Relaxed) =>
+                Err(RuntimeError::Cloud(cause) | RuntimeError::OutcomeUnknown { cause, .. })
+                    if cause.is_access_denied() && !self.query.is_lease_holder.load(Ordering::Relaxed) =>
                 {
                     self.wait_for_other_outcome().await
                 }
@@ -167,7 +167,7 @@ impl SupervisedQuery {
         Ok(self.record_outcome(outcome).await)
     }
 
-    /// Repeats [`Self::commit_failure`] while the outcome is unknown, until the timeout or an interruption.
+    /// Repeats [`Self::commit_failure`] after retryable errors, until the timeout or an interruption.
     pub async fn retry_failure_commit(
         &self,
         failure: QueryFailure,
@@ -177,14 +177,16 @@ impl SupervisedQuery {
         loop {
             let result = match self.commit_failure(failure.clone()).await {
                 // The PUT of an earlier call may still take effect.
-                Err(RuntimeError::Cloud(cause)) if is_repeated && cause.is_store_full() => {
+                Err(RuntimeError::Cloud(cause)) if is_repeated && !cause.is_retryable() => {
                     return Err(RuntimeError::OutcomeUnknown { query_id: self.query.plan.query_id, cause });
                 }
                 result => result,
             };
             is_repeated = true;
             let is_overdue = self.query.platform.get_unix_ms() >= self.query.plan.get_timeout_unix_ms();
-            if is_overdue || interrupt.is_cancelled() || !matches!(result, Err(RuntimeError::OutcomeUnknown { .. })) {
+            let is_retryable =
+                matches!(&result, Err(RuntimeError::OutcomeUnknown { cause, .. }) if cause.is_retryable());
+            if is_overdue || interrupt.is_cancelled() || !is_retryable {
                 return result;
             }
             sleep(POLL_INTERVALS.start).await;
@@ -291,8 +293,8 @@ impl SupervisedQuery {
         let (query, plan) = (&self.query, &self.query.plan);
         let commit_timeout = self.get_commit_timeout();
         let reason = failure.message.clone();
-        let describe_unknown = |cause: CloudError| {
-            let cause = CloudError::new(cause.kind, format!("{reason}, and committing that failed: {cause}"));
+        let describe_unknown = |mut cause: CloudError| {
+            cause.message = format!("{reason}, and committing that failed: {cause}");
             RuntimeError::OutcomeUnknown { query_id: plan.query_id, cause }
         };
         let wait_for_commit_timeout = async {
@@ -333,7 +335,7 @@ impl SupervisedQuery {
             }
         };
         let committed = committed.map_err(|error| match error {
-            RuntimeError::Cloud(cause) if cause.is_retryable() => describe_unknown(cause),
+            RuntimeError::Cloud(cause) if cause.is_retryable() || cause.may_be_stored => describe_unknown(cause),
             error => error,
         })?;
         if committed.is_own {

@@ -27,6 +27,8 @@ use crate::topology::GroupIndex;
 
 /// Has a file for each index group that this node has seen working. See [`BlockDisk::record_index`].
 const FOUNDED_GROUPS_DIRECTORY: &str = "founded-groups";
+/// Exists once each group that has blocks of an earlier release has a marker.
+const MARKER_UPGRADE_FILE: &str = "founded-groups.upgraded";
 /// Has a directory for each index group, with an empty file for the term of each of its leaders.
 const INDEX_TERMS_DIRECTORY: &str = "index-terms";
 const CHUNK_SIZE: usize = 16 << 10;
@@ -95,22 +97,23 @@ impl BlockDisk {
         Ok(disk)
     }
 
-    /// A disk with blocks and without this directory is from a release that wrote no markers, so it gets empty ones.
+    /// Gives an empty marker to each group that an earlier release has left with blocks and without one. The directory
+    /// does not show that there is none, since a release may have created it and then reached no index.
     fn create_marker_directory(&self, group_count: GroupIndex) -> io::Result<()> {
         let path = self.directory.path.join(FOUNDED_GROUPS_DIRECTORY);
-        if path.try_exists()? {
+        let upgrade_path = self.directory.path.join(MARKER_UPGRADE_FILE);
+        if path.try_exists()? && upgrade_path.try_exists()? {
             return Ok(());
         }
-        let new_path = path.with_extension("new");
-        create_directory(&new_path)?;
+        create_directory(&path)?;
         for group in 0..group_count {
-            if !self.list_blocks(group)?.is_empty() {
-                open_file(&new_path.join(group.to_string()))?;
+            if !self.has_founding_marker(group)? && !self.list_blocks(group)?.is_empty() {
+                open_file(&self.get_founding_marker_path(group))?;
             }
         }
-        File::open(&new_path)?.sync_all()?;
-        fs::rename(&new_path, &path)?;
-        sync_parent_directory(&path)
+        File::open(&path)?.sync_all()?;
+        open_file(&upgrade_path)?;
+        sync_parent_directory(&upgrade_path)
     }
 
     fn get_incoming_path(&self) -> PathBuf {
@@ -430,6 +433,26 @@ mod tests {
 
         fs::write(open_disk()?.get_founding_marker_path(0), "damaged")?;
         assert_eq!(open_disk()?.list_unattributed_blocks(0), [id]);
+        Ok(())
+    }
+
+    #[test]
+    fn blocks_have_no_owner_if_an_earlier_release_left_the_marker_directory_empty() -> anyhow::Result<()> {
+        let (path, identity) = (tempfile::tempdir()?, Identity { role: Role::Store, node_index: 0, group_count: 2 });
+        let directory = Arc::new(DataDirectory::open(path.path(), identity, 0)?);
+        let ids = [BlockId::generate(0, 7), BlockId::generate(1, 7)];
+        for id in ids {
+            fs::create_dir_all(path.path().join(format!("blocks/{}", id.group)))?;
+            fs::write(path.path().join(format!("blocks/{}/{id}", id.group)), "block")?;
+        }
+        fs::create_dir(path.path().join(FOUNDED_GROUPS_DIRECTORY))?;
+        fs::write(path.path().join(FOUNDED_GROUPS_DIRECTORY).join("1"), r#"["index",0]"#)?;
+
+        for _ in 0..2 {
+            let disk = BlockDisk::open(directory.clone(), 2)?;
+            assert_eq!(disk.list_unattributed_blocks(0), [ids[0]]);
+            assert_eq!(disk.list_unattributed_blocks(1), []);
+        }
         Ok(())
     }
 
