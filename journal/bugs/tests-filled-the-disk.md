@@ -8,4 +8,4 @@ module fixtures only at the end of the run. The clouds of two modules of large w
 **Fix.** Each large write has its own cloud in `tmp_path`. The memory tests' clouds are in `create_module_directory`, which deletes them after their module.
 No test's workload or assertion changed. [Testing](../../docs/testing.md) states the space that a run needs.
 
-**Test.** None. The size of pytest's directory was sampled every 8 s during whole runs with eight processes.
+**Test.** None. The size of pytest's directory was sampled every 8 s during whole runs with eight processes. Its peak was 11.5 GB with the first change, and 8.8 GB with both. Most of the rest is the eight shared clouds.
