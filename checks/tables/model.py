@@ -347,6 +347,9 @@ def predict_refresh_with_moves(
     compares_new_files = options.drops_missing_files is False or (options.drops_missing_files and not options.is_add)
     other_files = [file for file in files if file.key not in old_keys and table.exists and compares_new_files]
     new_pairs = [([left], [right]) for left, right in product(later_files, other_files) if left != right]
+    destinations = moves.keys() - select_named_files(moves, options.accepted_name)
+    moved_keys = {file.key for file in old_files.intersection(moves.values())}
+    unconfirmed_keys |= {file.key for file in destinations} - moved_keys
     unpromoted_keys = {file.key for file in table.unpromoted_files & old_files if file.rows}
     if (
         (table.is_copied and any(file.rows and file.key in unconfirmed_keys for file in invalid_sources))
@@ -389,6 +392,8 @@ def predict_refresh_with_moves(
         if table.select_deleted_rows(frozenset([old]))
     }
     marked_files = table.list_marked_files()
+    unlisted_contents = list(map(describe_contents, marked_files - table.base_files - listing.files))
+    marked_files |= {file for file in added_files if describe_contents(file) in unlisted_contents}
     successor = replace(
         table,
         exists=True,

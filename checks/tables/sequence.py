@@ -290,6 +290,12 @@ class Sequence:
                 for first in first_tables if has_fault else ():
                     first_outcomes = model.predict_promote(first, listing, days)
                     outcomes |= {Outcome(table, is_success) for result, is_success in first_outcomes if result == first}
+            # The command reads the footers of a part's sources, which may have been deleted since its listing.
+            keys = {file.key for file in self.archive.list_files().files}
+            source_files = {file for part in table.parts for file in part.sources} & first_listing.files
+            deleted_keys = {file.key for file in source_files} - keys
+            if has_fault and any(f"/{key}` was deleted after it was indexed" in self.log[-1] for key in deleted_keys):
+                outcomes.add(Outcome(table, False))
             return outcomes
 
         self.run_change(" ".join(["promote", *options[:1]]), ["table", "promote", "t", *options], predict_outcomes)

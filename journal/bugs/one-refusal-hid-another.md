@@ -1,6 +1,6 @@
 # One refusal hid another, and restores and backups missed further decisions
 
-These are the cases that the [earlier fixes](restore-and-backup-forgot-later-decisions.md) left. Each lost or doubled rows with status 0.
+These are the cases that the [earlier fixes](restore-and-backup-forgot-later-decisions.md) left. Each lost or doubled rows with status 0. Testing these fixes found [seven more](accept-answered-unasked-questions.md).
 
 | ID and finder | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -33,14 +33,14 @@ So the scripts of FXT1 and OPR5, which run the plain command whatever the error 
 ## The exception for old formats
 
 It existed because a stored scenario failed without it. The scenario's catalog is uploaded for each test, so it is a copy by its dates, although it stands for an original.
-A proxy now gives those scenarios the date of an original, and their commands and assertions are unchanged. A catalog that an earlier release has changed since it was copied is no copy.
+A proxy now gives the three cases with an overwritten source the date of an original, and their commands and assertions are unchanged. A catalog that an earlier release has changed since it was copied is no copy.
 A catalog of only one version has no later commit to compare with. It is a copy if the store dates its record more than an hour after its creation.
 
 **Open.** Without the option, new files are not compared with each other: each ordinary day of several files has the same statistics, and would fail the night after a mere move of the catalog.
 
 RVW2, of the finder of RVW1: a copy asks about a new day between the days of a part, since the state has only the part's merged range. It loses nothing. Reading the sources' footers would separate them, and was not tried.
 
-**Cost.** `table restore` reads each version record since the restored one, 16 at a time. In a copy, a file of a day with inserted rows needs one `--accept`, and an inserted file counts for all days in its range.
+**Cost.** `table restore` reads each version record since the restored one. In a copy, a file of a day with inserted rows needs one `--accept`, and an inserted file counts for all days in its range.
 With the option, so do later days of several files. One `--accept` of the table's directory answers all.
 
 **Tests.** The last fifteen in `tests/tables/test_restored_backups.py`, those of a backup in `tests/upgrade/test_whole_catalogs.py`, and the model in `checks/tables`, which now requires the new refusals.

@@ -13,6 +13,7 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | [UPG7](restore-and-backup-forgot-later-decisions.md), [OPR3](one-refusal-hid-another.md) | A backup's plain refresh adds a correction that no day column shows, or both deliveries of a later day | the same |
 | [FXQ6, FXQ8](restore-and-backup-forgot-later-decisions.md) | An integer event time separates no hours. A slow clock makes a new catalog a copy | the same |
 | [RVW2](one-refusal-hid-another.md) | A backup's plain refresh asks about a new day between the days of a part | the same |
+| [FXW6](accept-answered-unasked-questions.md) | The interval in which a change fails a restore grows with the number of later versions | the same |
 | [Load dates](load-date-directory-hid-a-redelivery.md) | Without `--day-column`, `ds=` hides a redelivery | the same |
 | [FXI4](load-hour-beside-a-year-hides-a-redelivery.md) | After `--day-column date`, the next `hour=` of a day with deleted rows needs a decision | the same |
 | [SPD1](asof-chains-overflow-and-exhaust-memory.md) | A timestamp without statistics overflows in a row that an inner ASOF join drops | `test_asof_chain_issues.py` |

@@ -246,3 +246,20 @@ def test_plain_refresh_of_a_backup_adds_a_new_day_between_the_days_of_a_part(clo
     table.put_file("2.parquet", id=[2], ts=[datetime(2026, 1, 2)])
     backup.refresh_files()
     assert backup.run_sql("SELECT id FROM t ORDER BY id") == ["1", "2", "3"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore reads each later record before its commit")
+def test_interval_in_which_a_change_fails_a_restore_does_not_grow_with_the_version_count(cloud):
+    table, version_count, record_paths = Table(cloud), 60, set()
+    table.put_file("a.parquet", id=[1])
+    number = int(table.add_files().stdout)
+    table.run_sql("; ".join(f"CREATE OR REPLACE VIEW v AS SELECT {index}" for index in range(version_count)))
+
+    def record_request(request, _):
+        if "/catalog/versions/1" in request.path:
+            record_paths.add(request.path)
+        return forward_request(request)
+
+    arguments = ["table", "restore", "t", "--dataset-version", number]
+    run_proxied_command(table.cloud, record_request, *arguments).check_returncode()
+    assert len(record_paths) < version_count / 2

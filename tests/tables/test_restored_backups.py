@@ -487,3 +487,99 @@ def test_moved_file_whose_promotion_ended_is_not_dropped(cloud):
     table.refresh_files()
     table.delete_file("day=1/moved.parquet")
     table.assert_refresh_fails(f"now missing or overwritten: `{table.prefix}/day=1/moved.parquet`")
+
+
+def test_moved_file_that_the_restored_version_lacks_is_not_dropped(table):
+    number = int(table.refresh_files().stdout)
+    table.put_file("day=4/a.parquet", id=[4])
+    table.refresh_files()
+    table.optimize_files()
+    table.promote_parts("--partition", "day=4")
+    restore_table(table, number)
+    table.put_file("day=4/moved.parquet", id=[4])
+    table.delete_file("day=4/a.parquet")
+    table.refresh_files()
+    table.delete_file("day=4/moved.parquet")
+    table.assert_refresh_fails(f"now missing or overwritten: `{table.prefix}/day=4/moved.parquet`")
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_refusal_of_overlapping_new_files_also_says_that_they_may_repeat_rows(table, is_promoted):
+    if is_promoted:
+        table.promote_parts("--partition", "day=1")
+    else:
+        table.run_sql("DELETE FROM t WHERE day = 1")
+    backup = copy_catalog(table)
+    table.delete_file("day=1/a.parquet")
+    for index in (0, 1):
+        table.put_file(f"day=1/part-{index}.parquet", id=[10 + index])
+    error = backup.assert_refresh_fails("overlap other new ones", "--missing-files=fail")
+    assert "part-1.parquet` may repeat rows" in error
+
+
+def test_refusal_of_an_overwritten_source_also_names_the_inserted_rows_that_it_overlaps(table):
+    table.run_sql("INSERT INTO t BY NAME SELECT 4 AS id, 1 AS day")
+    table.optimize_files()
+    backup = copy_catalog(table)
+    table.put_file("day=1/a.parquet", id=[1, 4])
+    assert "day=1/a.parquet` may have replaced rows" in backup.assert_refresh_fails("may have promoted these files")
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+@pytest.mark.parametrize(("is_backup", "is_restored"), [(True, False), (False, True), (True, True)])
+def test_rename_over_a_protected_file_needs_a_decision_unless_that_has_moved(cloud, is_backup, is_restored, is_rotated):
+    table = Table(cloud)
+
+    def put_day(name, day):
+        table.put_file(f"{name}.parquet", id=[day], ts=[datetime(2026, 1, day)])
+
+    put_day("current", 1)
+    put_day("incoming", 2)
+    table.add_files()
+    number = int(table.optimize_files("--partition-by", "ts", "--sort-by", "id").stdout)
+    if is_restored:
+        table.promote_parts("--partition", "ts=2026-01-01")
+    table = copy_catalog(table) if is_backup else table
+    if is_restored:
+        restore_table(table, number)
+    if is_rotated:
+        put_day("previous", 1)
+    put_day("current", 2)
+    table.delete_file("incoming.parquet")
+    if is_rotated:
+        table.refresh_files()
+    else:
+        table.assert_refresh_fails(f"overwritten: `{table.prefix}/current.parquet`")
+        table.refresh_files(f"--accept={table.url}/current.parquet")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["1"] * is_rotated + ["2"]
+
+
+@pytest.mark.parametrize("is_created", [False, True])
+def test_restore_in_a_moved_catalog_makes_no_other_table_a_copy_again(table, is_created):
+    if not is_created:
+        table.cloud.run_command("table", "add", "picks", table.url)
+    table = copy_catalog(table)
+    if is_created:
+        table.run_sql("CREATE TABLE picks AS SELECT 1 AS id")
+    number = int(table.refresh_files("t").stdout)
+    table.cloud.run_command(*(["query", "DROP TABLE picks"] if is_created else ["table", "remove", "picks"]))
+    table.cloud.run_command("table", "restore", "picks", "--dataset-version", number)
+    table.delete_file("day=1/a.parquet")
+    table.put_file("day=2/a.parquet", id=[2, 4])
+    table.refresh_files("t")
+    assert table.run_sql("SELECT id FROM t ORDER BY id") == ["2", "3", "4"]
+
+
+def test_restore_ignores_the_day_column_of_a_removed_replacement(cloud):
+    table = Table(cloud)
+    for day in (1, 2):
+        table.put_file(f"day={day}/a.parquet", id=[day], loaded=[datetime(2026, 1, day)])
+    table.add_files("--day-column", "day")
+    table.optimize_files()
+    number = int(table.promote_parts("--all").stdout)
+    table.cloud.run_command("table", "remove", "t")
+    table.add_files("--day-column", "loaded")
+    table.cloud.run_command("table", "remove", "t")
+    restore_table(table, number)
+    table.put_file("day=1/b.parquet", id=[1], loaded=[datetime(2026, 1, 6)])
+    table.assert_refresh_fails("may repeat")

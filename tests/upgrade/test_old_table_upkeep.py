@@ -314,6 +314,7 @@ SCENARIOS = {
 def test_scenario(load_catalog, name):
     suffix, *steps = SCENARIOS[name]
     catalog = load_catalog(f"version-{suffix}")
-    catalog.is_backup = False
+    # The refresh of a backup asks about this scenario's overwritten sources.
+    catalog.is_backup = name != "column_that_no_file_has_any_more"
     for run_step, *arguments in steps:
         run_step(catalog, *arguments)

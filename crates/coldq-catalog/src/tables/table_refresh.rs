@@ -185,7 +185,11 @@ impl TableRefresh {
             next.infer_columns(url, &choices.declared_types)?;
             refuse_rounded_directories(&state, &next, &plan.new_objects)?;
         }
-        next.drop_invalid_parts(&listing.written_changes)?;
+        let mut refusals = std::mem::take(&mut plan.refusals);
+        if let Err(error) = next.drop_invalid_parts(&listing.written_changes) {
+            refusals.push(error);
+            return Ok(CatalogError::combine_refusals(refusals)?);
+        }
 
         let mut builder = if snapshot.is_some() {
             let options = SchemaOptions { declared_types: choices.declared_types.clone(), ignores_partitions: false };
@@ -227,9 +231,17 @@ impl TableRefresh {
             && catalog.is_table_copied(base, name).await?
         {
             let statistics = catalog.load_compared_ranges(&record, &order, settings.day_column.as_deref()).await?;
-            plan.decisions.check_copied_table(&state, &next, &settings, &statistics, counts_ambiguous_days)?;
+            refusals.extend(plan.decisions.check_copied_table(
+                &state,
+                &next,
+                &settings,
+                &statistics,
+                counts_ambiguous_days,
+            )?);
         }
-        plan.decisions.check_decisions(&state, &mut next, &settings, &statistics)?;
+        // One `--accept` answers all questions about a file, so the error must have them all.
+        refusals.extend(plan.decisions.check_decisions(&state, &mut next, &settings, &statistics).err());
+        CatalogError::combine_refusals(refusals)?;
 
         settings.untyped_columns = if listing.candidates.is_some() { next.list_untyped_columns()? } else { Vec::new() };
         settings.state_names = catalog.store_state(&next, &settings.state_names).await?;

@@ -18,7 +18,9 @@ impl Catalog {
             true => (1, MAX_COMMIT_DELAY_MS),
             false => (listing_number.max(FIRST_COMPARED_NUMBER), 0),
         };
-        Ok(version.last_copied_number >= listing_number.max(1) || self.is_stored_after(number, tolerance_ms).await?)
+        Ok(version.copied_table_names.contains(&name.to_ascii_lowercase())
+            || version.last_copied_number >= listing_number.max(1)
+            || self.is_stored_after(number, tolerance_ms).await?)
     }
 
     /// Returns true if a refresh of table `name` in `version` obeys a stored `--missing-files drop`.

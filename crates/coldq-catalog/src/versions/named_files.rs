@@ -9,6 +9,7 @@ use itertools::Itertools;
 
 use crate::manifests::manifest::{ManifestStorage, compute_object_name};
 use crate::tables::table_builder::CONCURRENT_MANIFEST_COUNT;
+use crate::versions::version::CONCURRENT_VERSION_COUNT;
 use crate::{Catalog, CatalogError, DatasetVersion, Granularity, ManifestRecord, Result};
 
 /// An object or a part of a version record that names files.
@@ -134,7 +135,7 @@ impl Catalog {
         loop {
             let latest = self.load_latest_version().await?;
             let first_retained_number = self.find_first_retained_number(&latest).await?;
-            let versions = self.stream_history(latest, first_retained_number);
+            let versions = self.stream_history(latest, first_retained_number, CONCURRENT_VERSION_COUNT);
             let mut files = match self.find_named_files(versions, &NamedFiles::default(), MissingManifests::Fail).await
             {
                 // A concurrent run has deleted a manifest, some of whose files a newer version may name.

@@ -97,11 +97,12 @@ impl Catalog {
         &self,
         latest: DatasetVersion,
         first_number: u64,
+        concurrent_read_count: usize,
     ) -> impl Stream<Item = Result<DatasetVersion>> {
         let get_parent_hash = |child: &DatasetVersion| child.ancestry.ancestor_hashes.values().next_back().copied();
         let mut expected_hash = get_parent_hash(&latest);
         let numbers = futures::stream::iter((first_number.max(1)..latest.number).rev());
-        let ancestors = numbers.map(|number| self.load_numbered_version(number)).buffered(CONCURRENT_VERSION_COUNT);
+        let ancestors = numbers.map(|number| self.load_numbered_version(number)).buffered(concurrent_read_count);
         let ancestors = ancestors.map(move |version| {
             let version = version?;
             let hash = std::mem::replace(&mut expected_hash, get_parent_hash(&version));
@@ -118,7 +119,7 @@ impl Catalog {
         let latest = self.load_latest_version().await?;
         let first_number = self.find_first_retained_number(&latest).await?;
         let first_number = first_number.max((latest.number + 1).saturating_sub(max_count));
-        self.stream_history(latest, first_number).try_collect().await
+        self.stream_history(latest, first_number, CONCURRENT_VERSION_COUNT).try_collect().await
     }
 
     /// Returns true if `name` accepts the files of `expected` in each of the versions `numbers`.

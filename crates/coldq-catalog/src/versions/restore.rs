@@ -14,6 +14,17 @@ use crate::{
 };
 
 const CONCURRENT_PROBE_COUNT: usize = 128;
+/// A change of the table while the later records are read fails the restore, so that must be short.
+const CONCURRENT_RECORD_COUNT: usize = 128;
+
+/// The states of a table after the restored version.
+struct LaterTables {
+    /// The table in the latest version, and in each whose successor removes it or gives it another URL, newest first. Any
+    /// other successor keeps its promotions, or marks their files.
+    records: Vec<Arc<TableRecord>>,
+    /// True if the successor of the restored version has the table, so that the last of `records` descends from that.
+    is_continued: bool,
+}
 
 /// The effect of `table restore`.
 #[derive(Debug, Default)]
@@ -105,10 +116,9 @@ impl Catalog {
         Ok(keys.into_iter().sorted().dedup().collect())
     }
 
-    /// Returns table `name` in `base`, and in each version after `number` whose successor removes it or gives it another
-    /// URL, newest first. Any other successor keeps its promotions, or marks their files.
-    async fn list_later_tables(&self, base: &DatasetVersion, name: &str, number: u64) -> Result<Vec<Arc<TableRecord>>> {
-        let mut versions = std::pin::pin!(self.stream_history(base.clone(), number + 1));
+    /// Reads the versions after `number`, up to `base`.
+    async fn list_later_tables(&self, base: &DatasetVersion, name: &str, number: u64) -> Result<LaterTables> {
+        let mut versions = std::pin::pin!(self.stream_history(base.clone(), number + 1, CONCURRENT_RECORD_COUNT));
         let (mut tables, mut successor_url) = (Vec::new(), None);
         loop {
             match versions.try_next().await {
@@ -119,18 +129,17 @@ impl Catalog {
                 }
                 Err(error @ CatalogError::Store(_)) => return Err(error),
                 // A damaged record of a later version must not prevent a restore.
-                Ok(None) | Err(_) => return Ok(tables),
+                Ok(None) | Err(_) => return Ok(LaterTables { records: tables, is_continued: successor_url.is_some() }),
             }
         }
     }
 
-    /// Returns the record that restores `table`. `current` is the table in the latest version, and `later_tables` is the
-    /// result of [`Self::list_later_tables`].
+    /// Returns the record that restores `table`. `current` is the table in the latest version.
     async fn prepare_table(
         &self,
         table: &Arc<TableRecord>,
         current: Option<&Arc<TableRecord>>,
-        later_tables: &[Arc<TableRecord>],
+        later_tables: &LaterTables,
         is_copied: bool,
     ) -> Result<(Arc<TableRecord>, Restoration)> {
         if table.snapshot.is_some() {
@@ -138,13 +147,14 @@ impl Catalog {
         }
         // A conversion recognizes the table's history by its manifests, which pinning may change.
         let mut table = self.convert_table(table).await?.into_owned();
-        // The choice describes the user's files, which a restore does not change.
-        let continued_tables = later_tables.iter().filter(|later| later.url == table.url);
+        // The choice describes the user's files, which a restore does not change. That of a removed replacement has ended.
+        let descendant = later_tables.records.last().filter(|_| later_tables.is_continued);
+        let continued_tables = current.into_iter().chain(descendant).filter(|later| later.url == table.url);
         let day_column = continued_tables.filter_map(|later| later.settings.day_column.clone()).next();
         table.settings.day_column = day_column.or(table.settings.day_column);
         let (mut table, mut restoration) =
             self.protect_orphaned_parts(self.pin_scan_list(&Arc::new(table)).await?, current, is_copied).await?;
-        restoration.unpromoted_keys = self.mark_unpromoted_files(&mut table, later_tables).await?;
+        restoration.unpromoted_keys = self.mark_unpromoted_files(&mut table, &later_tables.records).await?;
         if !restoration.unpromoted_keys.is_empty() {
             // The promotion has allowed the user to delete those files.
             restoration.has_withdrawn_choice |=
@@ -176,7 +186,10 @@ impl Catalog {
         }
         let (mut table, restoration) = table?;
         if is_copied
-            || base.find_table(name).or(later_tables.first()).is_some_and(|last| !last.settings.drops_missing_files)
+            || base
+                .find_table(name)
+                .or(later_tables.records.first())
+                .is_some_and(|last| !last.settings.drops_missing_files)
         {
             // A choice that was withdrawn or is suspended must not let a later refresh remove rows.
             Arc::make_mut(&mut table).settings.drops_missing_files = false;
@@ -205,7 +218,7 @@ impl Catalog {
             version.record_listing(name);
             if is_copied {
                 // The restore has decided about no new file, so the next refresh is still the first in the copy.
-                version.last_copied_number = version.get_listing_number(name);
+                version.copied_table_names.insert(name.to_ascii_lowercase());
             }
             Ok(Some(version))
         };

@@ -1,6 +1,6 @@
 //! A dataset version, and the catalog that stores a history of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coldq_aws::{ObjectLocation, ObjectStore};
@@ -25,9 +25,10 @@ pub struct DatasetVersion {
     pub statement: String,
     /// The `COLDQ_URL` of the client that committed it, if that is not the catalog's own URL. A copy has none.
     pub(crate) installation_url: Option<ObjectLocation>,
-    /// The last version that was committed at another URL, from which the catalog was copied, or 0. A restore of a table
-    /// that the copy has not listed yet counts too.
+    /// The last version that was committed at another URL, from which the catalog was copied, or 0.
     pub(crate) last_copied_number: u64,
+    /// The tables, in lowercase, that were restored in a copy that has not listed them yet.
+    pub(crate) copied_table_names: BTreeSet<String>,
     /// The format of the stored record.
     pub(crate) format: u32,
     pub(crate) ancestry: Ancestry,
@@ -80,6 +81,7 @@ impl DatasetVersion {
     /// Call it in the edit of [`Catalog::update_version`].
     pub(crate) fn record_listing(&mut self, name: &str) {
         self.listing_numbers.insert(name.to_ascii_lowercase(), self.number + 1);
+        self.copied_table_names.remove(&name.to_ascii_lowercase());
     }
 
     /// Returns true if a commit with `number` may belong to a history that a recovery did not continue.

@@ -63,6 +63,9 @@ struct VersionMessage {
     /// See [`DatasetVersion::last_copied_number`]. It is not in the dataset, so that earlier releases can still commit.
     #[prost(uint64, tag = 13)]
     last_copied_number: u64,
+    /// See [`DatasetVersion::copied_table_names`]. It is not in the dataset for the same reason.
+    #[prost(string, repeated, tag = 14)]
+    copied_table_names: Vec<String>,
 }
 
 #[derive(Message)]
@@ -131,6 +134,7 @@ pub(super) fn encode_version(version: &DatasetVersion, root: &ObjectLocation) ->
         installation_url: version.installation_url.as_ref().map(ObjectLocation::to_string),
         catalog_root: Some(root.to_string()),
         last_copied_number: version.last_copied_number,
+        copied_table_names: version.copied_table_names.iter().cloned().collect(),
     })
 }
 
@@ -157,6 +161,7 @@ fn decode_current_format(record: &[u8], root: &ObjectLocation) -> Result<Dataset
         statement: message.statement,
         installation_url: installation_url.map(|url| url.parse()).transpose().map_err(CatalogError::CorruptRecord)?,
         last_copied_number: if is_copied { message.number } else { message.last_copied_number },
+        copied_table_names: message.copied_table_names.into_iter().collect(),
         format: FORMAT_VERSION,
         ancestry: Ancestry { hash: 0, ancestor_hashes: hashes.collect::<Result<_>>()? },
         listing_state: ListingState { ancestor_etag_hash: message.ancestor_etag_hash, ..ListingState::default() },

@@ -22,12 +22,12 @@ fn find_overlapping_files(
 }
 
 impl PendingDecisions<'_> {
-    /// If false, [`Self::check_copied_table`] cannot fail.
+    /// If false, [`Self::check_copied_table`] finds no refusal.
     pub fn has_unconfirmed_files(&self) -> bool {
         !self.unconfirmed_keys.is_empty()
     }
 
-    /// Fails if a new file overlaps a base file, or an overwritten one overlaps inserted rows, since it may have replaced
+    /// Returns a refusal if a new file overlaps a base file, or an overwritten one overlaps inserted rows, since it may have replaced
     /// those. `statistics` describes the scan list of `next`. Unless `counts_ambiguous_days`, both files must be known to be
     /// of one day, and new files may overlap each other, so that the next day needs no decision in any table.
     pub fn check_copied_table(
@@ -37,7 +37,7 @@ impl PendingDecisions<'_> {
         settings: &TableSettings,
         statistics: &FileStatistics,
         counts_ambiguous_days: bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<CatalogError>> {
         let old_etags: HashMap<_, _> = previous.iterate_listed_files().map(|file| (&file.key, &file.etag)).collect();
         let files = next.iterate_listed_files().filter(|file| file.row_count > 0);
         let kept_files = files.clone().filter(|file| old_etags.contains_key(&file.key));
@@ -72,7 +72,7 @@ impl PendingDecisions<'_> {
             let keys = self.list_mutual_overlaps(&statistics.select_files(new_keys)?, &days, statistics)?;
             refusals.extend((!keys.is_empty()).then_some(CatalogError::NewFilesOverlapAfterCopy(keys)));
         }
-        CatalogError::combine_refusals(refusals)
+        Ok(refusals)
     }
 
     /// Returns the keys of the unconfirmed ones among `files` that overlap another of them.

@@ -66,8 +66,26 @@ impl<'a> AbsentFiles<'a> {
         Some(file)
     }
 
-    pub fn iterate_moved_keys(&self) -> impl Iterator<Item = &'a str> {
-        self.moves.iter().map(|(file, _)| file.version.0)
+    pub fn iterate_moved_versions(&self) -> impl Iterator<Item = FileVersion<'a>> {
+        self.moves.iter().map(|(file, _)| file.version)
+    }
+
+    /// Returns a mark for each new one of `objects` that has the rows of a marked file that is in neither them nor `state`.
+    pub fn follow_unlisted_marks(&self, state: &'a TableState, objects: &'a [ObjectSummary]) -> Vec<RememberedFile> {
+        let mut marks: HashSet<_> = state.list_stored_marks().into_iter().collect();
+        if marks.is_empty() {
+            return Vec::new();
+        }
+        let base_versions: HashSet<_> = state.iterate_listed_files().map(|file| file.get_version()).collect();
+        let versions = objects.iter().map(|object| (object.key.as_str(), object.etag.as_str()));
+        versions.clone().chain(base_versions.iter().copied()).for_each(|version| _ = marks.remove(&version));
+        let contents: HashSet<_> = marks.into_iter().map(|(key, etag)| self.describe_contents(key, etag)).collect();
+        versions
+            .filter(|&(key, etag)| {
+                !base_versions.contains(&(key, etag)) && contents.contains(&self.describe_contents(key, etag))
+            })
+            .map(|(key, etag)| RememberedFile::new(key, etag, false))
+            .collect()
     }
 
     /// Makes `state` remember the bitmaps of the unmatched files, and the new keys of the other files with a bitmap or

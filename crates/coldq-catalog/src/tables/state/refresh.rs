@@ -48,6 +48,8 @@ pub(crate) struct PlannedRefresh<'a> {
     state: TableState,
     pub new_objects: Vec<&'a ObjectSummary>,
     pub decisions: PendingDecisions<'a>,
+    /// If there is any, the refresh must fail. `--accept` answers one, so the error needs the questions about new files too.
+    pub refusals: Vec<CatalogError>,
     /// The deletion bitmaps of the base files among them, by key.
     bitmaps: HashMap<&'a str, Bytes>,
 }
@@ -78,7 +80,7 @@ impl TableState {
         let may_remove_rows = choices.missing_files == Some(MissingFiles::Drop);
         let mut decisions = PendingDecisions { may_remove_rows, ..PendingDecisions::default() };
         let (mut known_files, mut new_objects, mut bitmaps) = (Vec::new(), Vec::new(), HashMap::new());
-        let (mut kept_objects, mut ignored_files) = (Vec::new(), Vec::new());
+        let (mut kept_objects, mut ignored_files, mut overwritten_files) = (Vec::new(), Vec::new(), Vec::new());
         for object @ ObjectSummary { key, etag, .. } in objects {
             let (key, base_file) = (key.as_str(), base_files.get(key.as_str()));
             let retirement = retirements.get(&(key, etag.as_str())).copied();
@@ -110,6 +112,7 @@ impl TableState {
                     let PendingDecisions { returned_keys, accepted_returned_keys, .. } = &mut decisions;
                     if accept_match.is_some() { accepted_returned_keys } else { returned_keys }.insert(key);
                 }
+                overwritten_files.extend(base_file.filter(|_| accept_match.is_none()).map(|known| &known.file));
                 bitmaps.extend(absent_file.deleted_rows.map(|bitmap| (key, bitmap.clone())));
                 new_objects.push(object);
             } else if retire_match.min(accept_match) == Some(NameMatch::Key) {
@@ -135,12 +138,20 @@ impl TableState {
             kept_objects.push(object);
         }
 
-        let kept_keys = kept_objects.iter().map(|object| object.key.as_str()).chain(absent_files.iterate_moved_keys());
+        let kept_keys = kept_objects
+            .iter()
+            .map(|object| object.key.as_str())
+            .chain(absent_files.iterate_moved_versions().map(|(key, _)| key));
         let kept_keys: HashSet<&str> = kept_keys.collect();
         let removed_files = self.iterate_listed_files().filter(|file| !kept_keys.contains(file.key.as_str()));
         decisions.removed_keys = removed_files.filter(|file| file.row_count > 0).map(|file| file.key.clone()).collect();
         let keeps_sources = !may_remove_rows && (choices.missing_files.is_some() || !settings.drops_missing_files);
-        self.check_removed_rows(&decisions, kept_keys, &kept_objects, keeps_sources, is_copied)?;
+        // A moved file replaces the rows at its destination, unless those have moved too.
+        let moved_versions: HashSet<_> = absent_files.iterate_moved_versions().collect();
+        overwritten_files.retain(|file| !moved_versions.contains(&file.get_version()));
+        let overwritten_keys = overwritten_files.iter().map(|file| file.key.as_str()).collect();
+        let refusals =
+            self.check_removed_rows(&decisions, kept_keys, &overwritten_keys, &kept_objects, keeps_sources, is_copied)?;
         let archived_objects = new_objects.iter().filter(|object| object.storage_class == StorageClass::Archived);
         let archived_files = archived_objects.map(|object| (object.key.as_str(), object.size));
         refuse_archived_sources(archived_files.clone().map(|(key, _)| key).filter(|key| outdated_keys.contains(key)))?;
@@ -149,25 +160,31 @@ impl TableState {
         state.base_files.retain(|indexed| indexed.file.is_written());
         state.base_files.append(&mut known_files);
         absent_files.update_remembered_files(&mut state);
+        state.unpromoted_files.extend(absent_files.follow_unlisted_marks(self, objects));
         if !ignored_files.is_empty() {
             state.remembered_files.push(RememberedFiles { files: ignored_files, ranges: Vec::new(), is_ignored: true });
         }
-        Ok(PlannedRefresh { state, new_objects, decisions, bitmaps })
+        Ok(PlannedRefresh { state, new_objects, decisions, refusals, bitmaps })
     }
 
     /// Fails with one error for all files whose rows need a decision to be removed, since `--missing-files drop` answers
     /// several of the questions at once. `objects` stay or become base files, and `kept_keys` also has those of moved files.
+    /// `overwritten_keys` are the unconfirmed destinations of moves. If `--accept` answers a refusal, it returns them all instead.
     fn check_removed_rows<'a>(
         &'a self,
         decisions: &'a PendingDecisions<'_>,
         mut kept_keys: HashSet<&'a str>,
+        overwritten_keys: &HashSet<&str>,
         objects: &[&ObjectSummary],
         keeps_sources: bool,
         is_copied: bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<CatalogError>> {
         let list_keys = |files: &[&DataFile]| files.iter().map(|file| file.key.clone()).sorted().collect_vec();
         let sources = self.parts.iter().flat_map(|part| &part.sources).map(|indexed| &indexed.file);
-        let is_overwritten = |file: &&DataFile| file.row_count > 0 && decisions.unconfirmed_keys.contains(&*file.key);
+        let is_overwritten = |file: &&DataFile| {
+            file.row_count > 0
+                && (decisions.unconfirmed_keys.contains(&*file.key) || overwritten_keys.contains(&*file.key))
+        };
         let mut refusals = Vec::new();
 
         // Each refusal adds its files to `kept_keys`, so that no later one names them as missing.
@@ -185,14 +202,16 @@ impl TableState {
         let is_dropped = |file: &&DataFile| file.row_count > 0 && !kept_keys.contains(&*file.key);
         let mut files = self.list_unpromoted_files();
         files.retain(|file| is_overwritten(file) || is_dropped(file) && !decisions.may_remove_rows);
+        let mut needs_acceptance = files.iter().any(is_overwritten);
         if !files.is_empty() {
             refusals.push(CatalogError::UnpromotedFilesLost(list_keys(&files)));
         }
         let files = sources.filter(is_overwritten).collect_vec();
         if is_copied && !files.is_empty() {
             refusals.push(CatalogError::SourcesOverwrittenAfterCopy(list_keys(&files)));
+            needs_acceptance = true;
         }
-        CatalogError::combine_refusals(refusals)
+        if needs_acceptance { Ok(refusals) } else { CatalogError::combine_refusals(refusals).map(|()| Vec::new()) }
     }
 
     /// Drops the parts that are invalid or have a damaged file. Fails if the scan list would gain an archived file, or

@@ -199,6 +199,7 @@ impl Model {
         let (url, settings) =
             (ObjectLocation::new("bucket", ""), TableSettings { has_deletions: true, ..Default::default() });
         let mut plan = self.state.plan_refresh(&url, objects, choices, &settings, !self.rereads_footers, false)?;
+        CatalogError::combine_refusals(std::mem::take(&mut plan.refusals))?;
         let read_footer = |object: &&ObjectSummary| {
             assert_ne!(object.storage_class, StorageClass::Archived);
             let mut indexed = self.contents[&object.etag].0.clone();
