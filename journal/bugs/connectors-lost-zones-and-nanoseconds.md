@@ -1,6 +1,6 @@
 # Ibis returned bars without their zone, and refused frames with nanoseconds
 
-Found by the model that tested analysts' use. The tests of the fixes are the last two of `tests/client/test_ibis.py`.
+Found by the model that tested analysts' use. The tests of the fixes are the last three of `tests/client/test_ibis.py`.
 
 ## ANA4
 
@@ -17,6 +17,7 @@ Found by the model that tested analysts' use. The tests of the fixes are the las
   Outside UTC, one added nanosecond moved a naive literal by five hours (FXV2), and `insert` cut the nanoseconds of a filtered frame (FXV1).
 - Rejected: the frame's unit. It would change the types of the tables that programs create now from pandas 2, whose default is `ns`.
 - Now: the refusal names the column and the remedy, `pyarrow.table(frame)`. It also covers a column of objects, which was cut silently (FXV3, by the same model).
+  The model that tested that found lists, structs and categories still cut (FXX3). They are refused too. A `Timedelta` in a column of objects, a lead of that model, was not examined.
 
 ## ANA5, open
 

@@ -18,5 +18,10 @@ The test is `blocks_have_no_owner_without_the_marker_directory_or_with_a_damaged
 The model that tested that fix (FXU3) lost them once more: 75d8752 had opened the disks while the index was down, and left an empty marker directory.
 Now a file of its own, `founded-groups.upgraded`, records that the empty markers were given. The test is `blocks_have_no_owner_if_an_earlier_release_left_the_marker_directory_empty`.
 
+A node that could not create that file on a full disk then exited (FXX1, by the model that tested it). It now starts, and checks the markers again at its next start.
+The test is `test_upgraded_node_starts_without_a_free_inode`.
+
+**Open (FXX2, by the same model).** A node of 75e2dba needs a free block for its new `store-node.json`, and exits without one. It must not run before that record is stored, since the earlier release would misread its data. No fix was tried.
+
 **Limits.** A disk that holds only garbage at the upgrade keeps it. A table that an earlier release added on a result still opens and refreshes, and the changelog says to copy it.
 A write has no time from its client, so a clock that is a day *behind* where its files are stored still makes it look old. Its commit then fails, and says so.

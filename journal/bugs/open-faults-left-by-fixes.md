@@ -23,6 +23,7 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | [FXP5, FXP8](estimates-chose-quadratic-joins.md) | A band of strings is indexed although its key is unique, and not indexed in an `EXISTS` with a key or behind a possible guard | the same |
 | [FXV4](csv-column-of-nans-was-text.md) | Numeric codes become floats after a CSV sample of only `nan` | `test_csv_issues.py` |
 | [FXV5](exists-on-a-band-listed-all-pairs.md), [FXV6](asof-condition-blocked-pruning.md) | `EXISTS` on a wide band is quadratic in rows that never match. A right key's filter prunes no ASOF join with a condition on both inputs | `test_join_condition_issues.py` |
+| [FXX2](gc-and-first-starts-trusted-one-source.md) | A store node of an earlier format exits on a disk without a free byte | `test_full_disk_issues.py` |
 | [ANA7](connectors-lost-zones-and-nanoseconds.md) | Ibis refuses a pandas frame with nanoseconds | `test_ibis_issues.py` |
 | [ANA10](string-aggregate-buffers-a-large-input.md) | A string aggregate of a bucket join buffers its large input | `test_join_condition_issues.py` |
 | [FXN4](stored-naive-timestamp-lost-its-zone.md), [ANA5](connectors-lost-zones-and-nanoseconds.md) | A naive timestamp's unit decides its zone in a catalog table, and fails it beside the year 9999. ADBC cuts a parameter's nanoseconds | `test_parameter_issues.py` |

@@ -12,3 +12,5 @@ A second pseudo-terminal between the user's and the editor would need no interva
 
 rustyline also drops its buffer at Ctrl-C, and so the start of what was typed next, and it reads Escape and a later Ctrl-C as
 one unbound key. While the editor reads ahead, both keys now end the line normally, and a flag marks it as interrupted.
+Ctrl-X consumed a later Ctrl-C in the same way (FXX4, by the model that tested these fixes), so that sequence is bound too.
+The test is `test_ctrl_c_after_a_prefix_key_discards_a_long_paste`.

@@ -372,12 +372,13 @@ def test_fetched_start_of_a_bar_selects_that_bar(backend, time_zone):
         assert (first_start.tzinfo is None) == (time_zone == "UTC")
 
 
-@pytest.mark.parametrize("name", ["zoned", "objects", "naive"])
+@pytest.mark.parametrize("name", ["zoned", "objects", "naive", "categories"])
 def test_frame_with_nanoseconds_is_refused_with_a_remedy_that_keeps_them(backend, name):
     times = {
         "zoned": [TIMESTAMP] * 2,
         "objects": [TIMESTAMP.tz_convert(zone) for zone in ["America/New_York", "Europe/London"]],
         "naive": [TIMESTAMP.tz_localize(None)] * 2,
+        "categories": pandas.Categorical([TIMESTAMP] * 2),
     }
     frame, table_name = pandas.DataFrame({"ts": times[name]}), f"{name}_nanosecond_ticks"
     table = backend.create_table(table_name, pa.table(pandas.DataFrame({"ts": [TIMESTAMP]})))
@@ -388,3 +389,22 @@ def test_frame_with_nanoseconds_is_refused_with_a_remedy_that_keeps_them(backend
     backend.insert(table_name, pa.table(frame.assign(ts=pandas.to_datetime(frame.ts, utc=True))))
 
     assert table.ts.to_list() == [TIMESTAMP] * 3
+
+
+@pytest.mark.parametrize(
+    ("value", "type_name", "expression"),
+    [([TIMESTAMP], "array<{}>", "ts[1]"), ({"time": TIMESTAMP}, "struct<time: {}>", "ts.time")],
+    ids=["list", "struct"],
+)
+def test_nested_nanoseconds_of_a_frame_need_a_schema(backend, value, type_name, expression):
+    frame = pandas.DataFrame({"ts": [value, None]})
+    with pytest.raises(ibis.common.exceptions.IbisInputError, match=r"has nanoseconds.*schema"):
+        backend.create_table("nested_ticks", frame, overwrite=True)
+
+    rows = ibis.memtable(frame, schema={"ts": type_name.format("timestamp('UTC', 9)")})
+    backend.create_table("nested_ticks", rows, overwrite=True)
+
+    assert backend.con.sql(f"SELECT epoch_ns({expression}) FROM nested_ticks").to_rows() == [
+        (TIMESTAMP.value,),
+        (None,),
+    ]

@@ -232,8 +232,9 @@ def test_input_beyond_the_terminal_queue_is_edited_and_runs_in_order(open_shell,
     assert type_during_a_command(open_shell(), tmp_path, text) == ['{"n":1}', 10, 3000, 7, 6000, 20]
 
 
-def test_ctrl_c_after_escape_discards_a_long_paste(open_shell, tmp_path):
-    text = paste_statements([6000], True) + "\x1b\x03"
+@pytest.mark.parametrize("prefix_key", ["\x1b", "\x18"], ids=["escape", "ctrl_x"])
+def test_ctrl_c_after_a_prefix_key_discards_a_long_paste(open_shell, tmp_path, prefix_key):
+    text = paste_statements([6000], True) + prefix_key + "\x03"
     assert type_during_a_command(open_shell(), tmp_path, text) == ["error: interrupted"]
 
 

@@ -1,5 +1,6 @@
 """Known issues of a full store."""
 
+import json
 import shutil
 import time
 
@@ -7,7 +8,7 @@ import pytest
 from botocore.exceptions import BotoCoreError, ClientError
 
 from harness.cloud import create_boto3_client, start_cloud
-from harness.process import wait_until
+from harness.process import CommandError, wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request
 from tests.support.memory_disks import fill_disk, mount_memory_disk, set_free_space
@@ -59,3 +60,17 @@ def test_query_whose_outcome_gets_507_ends_before_its_timeout(tmp_path):
     # The client commits a timeout up to 2 s before the deadline.
     if elapsed_seconds > timeout_seconds - 5:
         pytest.fail(f"elapsed_seconds={elapsed_seconds:.1f}: {process.stderr}")
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the node must store its new format version first")
+def test_node_of_an_earlier_format_starts_without_a_free_byte(tmp_path):
+    with mount_memory_disk(directory := tmp_path / "cloud" / "store-0"):
+        with start_cloud(tmp_path / "cloud", node_count=1):
+            pass
+        record_path = directory / "store-node.json"
+        record_path.write_text(json.dumps({**json.loads(record_path.read_text()), "format_version": 2}))
+        set_free_space(directory, 1)
+        fill_disk(directory)
+
+        with start_cloud(tmp_path / "cloud", node_count=1) as cloud:
+            assert cloud.get_status()["store"]["unreachable_store_nodes"] == []

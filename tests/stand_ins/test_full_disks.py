@@ -22,7 +22,7 @@ from harness.nodes import (
 from harness.process import wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import create_s3_error, forward_request
-from tests.support.memory_disks import MIB, fill_disk, mount_memory_disk, set_free_space
+from tests.support.memory_disks import MIB, fill_disk, mount_memory_disk, remove_free_inodes, set_free_space
 from tests.support.polling import poll_condition
 
 FULL_DISK_OPTION = "--min-free-mib=1000000000"
@@ -225,3 +225,24 @@ def test_index_nodes_continue_after_their_disks_returned_enospc(tmp_path, system
         keys += put_inline_objects(cloud, "after", 100)
         assert list_exited_nodes(cloud) == []
         assert set(read_objects(cloud, keys)) == {INLINE_BODY}
+
+
+def test_upgraded_node_starts_without_a_free_inode(tmp_path):
+    body = os.urandom(MIB)
+    with (
+        mount_memory_disk(directory := tmp_path / "cloud" / "store-0"),
+        start_cloud(tmp_path / "cloud", node_count=1) as cloud,
+    ):
+        cloud.create_client().put_object(Bucket=cloud.bucket, Key="data/object", Body=body)
+        [node] = list_nodes(cloud.directory, "store")
+        markers = directory / "founded-groups"
+        wait_until(
+            lambda: all((markers / path.parent.name).exists() for path in list_block_paths(node)), "markers exist"
+        )
+        kill_node(node)
+        (directory / "founded-groups.upgraded").unlink()
+        remove_free_inodes(directory)
+
+        with start_node(node):
+            wait_for_store(cloud)
+            assert cloud.create_client().get_object(Bucket=cloud.bucket, Key="data/object")["Body"].read() == body

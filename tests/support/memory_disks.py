@@ -1,5 +1,6 @@
 """A tmpfs whose free space a test controls."""
 
+import os
 import shutil
 import subprocess
 from contextlib import contextmanager
@@ -23,6 +24,11 @@ def mount_memory_disk(path):
 def set_free_space(path, free_mib):
     size_mib = shutil.disk_usage(path).used // MIB + free_mib
     subprocess.run(["mount", "-o", f"remount,size={size_mib}m", path], check=True)
+
+
+def remove_free_inodes(path):
+    statistics = os.statvfs(path)
+    subprocess.run(["mount", "-o", f"remount,nr_inodes={statistics.f_files - statistics.f_ffree}", path], check=True)
 
 
 def fill_disk(path):

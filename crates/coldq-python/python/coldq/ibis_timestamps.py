@@ -1,6 +1,7 @@
 """Keeps or refuses the nanoseconds of literals and frames, which Ibis discards while it builds an expression."""
 
 import re
+from collections.abc import Mapping
 from datetime import datetime
 from typing import Any
 
@@ -10,6 +11,7 @@ import numpy
 import pandas
 from ibis.common import temporal
 from ibis.common.exceptions import IbisInputError, UnsupportedOperationError
+from ibis.expr.datatypes import DataType
 
 
 def normalize_datetime(value: Any) -> datetime:
@@ -46,10 +48,24 @@ def check_timestamp_literals(expression: ibis.Expr) -> None:
             )
 
 
-def has_nanoseconds(column: pandas.Series) -> bool:
-    if pandas.api.types.is_object_dtype(column):
-        return any(isinstance(value, pandas.Timestamp) and value.nanosecond for value in column)
-    return pandas.api.types.is_datetime64_any_dtype(column) and bool(column.dt.nanosecond.gt(0).any())
+def has_nanoseconds(value: Any, dtype: DataType) -> bool:
+    """Returns true if `value` has a timestamp with nanoseconds, at a position where `dtype` has none."""
+    if dtype.is_struct():
+        fields = dtype.fields.items() if isinstance(value, Mapping) else []
+        return any(has_nanoseconds(value.get(name), field_type) for name, field_type in fields)
+    if dtype.is_array():
+        elements = value if pandas.api.types.is_list_like(value) else []
+        return any(has_nanoseconds(element, dtype.value_type) for element in elements)
+    return isinstance(value, pandas.Timestamp) and value.nanosecond > 0 and dtype.is_timestamp() and dtype.scale != 9
+
+
+def column_has_nanoseconds(column: pandas.Series, dtype: DataType) -> bool:
+    if pandas.api.types.is_datetime64_any_dtype(column):
+        return dtype.is_timestamp() and dtype.scale != 9 and bool(column.dt.nanosecond.gt(0).any())
+    if isinstance(column.dtype, pandas.CategoricalDtype):
+        # Ibis takes each categorical column for text.
+        return any(isinstance(value, pandas.Timestamp) and value.nanosecond for value in column.unique())
+    return "timestamp" in str(dtype) and any(has_nanoseconds(value, dtype) for value in column)
 
 
 def check_frame_timestamps(table: ops.InMemoryTable) -> None:
@@ -58,8 +74,9 @@ def check_frame_timestamps(table: ops.InMemoryTable) -> None:
     if not isinstance(frame, pandas.DataFrame):
         return
     for name, dtype in table.schema.items():
-        if dtype.is_timestamp() and dtype.scale != 9 and name in frame and has_nanoseconds(frame[name]):
+        if name in frame and column_has_nanoseconds(frame[name], dtype):
             raise IbisInputError(
                 f"column {name!r} has nanoseconds, but Ibis gives the timestamps of a pandas frame microseconds; "
-                "pass pyarrow.table(frame), after pandas.to_datetime(column, utc=True) for a column of objects"
+                "pass pyarrow.table(frame), after pandas.to_datetime(column, utc=True) for a column of objects or "
+                "categories. A nested column needs a schema with timestamp('UTC', 9)"
             )

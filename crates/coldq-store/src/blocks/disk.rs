@@ -20,7 +20,7 @@ use tempfile::NamedTempFile;
 
 use super::BlockRange;
 use super::page_cache::{RecentRanges, is_direct_read_cheaper};
-use crate::data_directory::{DataDirectory, create_directory, open_file};
+use crate::data_directory::{DataDirectory, create_directory, is_out_of_space, open_file};
 use crate::error::{StoreError, StoreResult};
 use crate::object::{Block, BlockId};
 use crate::topology::GroupIndex;
@@ -112,8 +112,11 @@ impl BlockDisk {
             }
         }
         File::open(&path)?.sync_all()?;
-        open_file(&upgrade_path)?;
-        sync_parent_directory(&upgrade_path)
+        match open_file(&upgrade_path) {
+            // The markers are complete, and the next start checks them again.
+            Err(error) if is_out_of_space(&error) => Ok(()),
+            result => result.and_then(|_| sync_parent_directory(&upgrade_path)),
+        }
     }
 
     fn get_incoming_path(&self) -> PathBuf {

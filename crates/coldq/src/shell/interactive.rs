@@ -33,9 +33,12 @@ const MAX_HISTORY_LENGTH: usize = 10_000;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The editor does not expose its own buffer, so that counts as empty if it sleeps after this long without an edit.
 const EDITOR_IDLE_INTERVAL: Duration = Duration::from_millis(50);
-/// The editor reads Escape and the next key as one with Alt, however much later that follows.
-const INTERRUPT_KEYS: [KeyEvent; 2] =
-    [KeyEvent(KeyCode::Char('C'), Modifiers::CTRL), KeyEvent(KeyCode::Char('C'), Modifiers::CTRL_ALT)];
+/// The editor reads Escape and the next key as one with Alt, and Ctrl-X and the next as a sequence, however late that is.
+const INTERRUPT_KEYS: [&[KeyEvent]; 3] = [
+    &[KeyEvent(KeyCode::Char('C'), Modifiers::CTRL)],
+    &[KeyEvent(KeyCode::Char('C'), Modifiers::CTRL_ALT)],
+    &[KeyEvent(KeyCode::Char('X'), Modifiers::CTRL), KeyEvent(KeyCode::Char('C'), Modifiers::CTRL)],
+];
 
 #[derive(Default)]
 struct InputQueue {
@@ -114,7 +117,7 @@ impl LineEditor {
     /// Returns `None` after Ctrl-C.
     fn read_input(&mut self, is_reading_ahead: bool) -> Result<Option<String>> {
         let is_interrupted = Arc::new(AtomicBool::new(false));
-        for key in INTERRUPT_KEYS {
+        for key in INTERRUPT_KEYS.map(|keys| Event::KeySeq(keys.to_vec())) {
             let handler = EventHandler::Conditional(Box::new(InterruptHandler(is_interrupted.clone())));
             match is_reading_ahead {
                 true => self.editor.bind_sequence(key, handler),
