@@ -1,6 +1,6 @@
 # The checks after the bug round's last fixes
 
-All but the baseline's timing ran at e368daee. One later change, cfe22335, touches only `table promote` and `table restore`.
+All but the baseline's timing ran at e368daee. [Some were repeated](#repeated-after-the-later-fixes) after later fixes.
 
 ## Promises
 

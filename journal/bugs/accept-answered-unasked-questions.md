@@ -26,6 +26,18 @@ It now reads 128 records at a time instead of 16. On a busy machine with `standa
 | Loading the latest version after the scan | The restore would silently undo an `INSERT` that was confirmed seconds after its start. The manual promises a failure instead |
 | Jumping from each listing of the table to the one before | Those reads are sequential, so a history of frequent refreshes would take longer |
 
+## Open: found by the model that tested these fixes
+
+No fix was tried for these. Each has an expected failure in `test_table_upkeep_issues.py`.
+
+| ID | Symptom | Cause |
+|---|---|---|
+| FXY1 | In a backup, a restore returns rows of an overwritten source. After any commit by 75d8752, the next refresh drops them | Since OPR6, the restore leaves that part to the refresh's question. 75d8752 drops `copied_table_names`, so nothing asks. Before, the restore promoted the part, which doubled a day in OPR6 with no earlier client |
+| FXY2 | The second restore of a removed table loses a `--day-column` that was stored after the first | The fix of FXW5 counts only the oldest later record as a descendant. Without that fix, a replacement's column is taken, which 079effeb never did |
+| FXY3 | Beside an archived source, the question about an overwritten one omits its overlap with inserted rows | The refresh returns before it compares ranges |
+
+That model also found that the upgrade tests had lost their originals, and now they run both as originals and as backups.
+
 ## The model of a paused promotion
 
 Seed 26008 of `checks.tables` with 40 steps deletes a source while `promote --all` is paused. The command reads that source's footer, fails with its name and commits nothing, but the model required success.

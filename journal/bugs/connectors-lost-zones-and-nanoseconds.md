@@ -1,6 +1,6 @@
 # Ibis returned bars without their zone, and refused frames with nanoseconds
 
-Found by the model that tested analysts' use. The tests of the fixes are the last three of `tests/client/test_ibis.py`.
+Found by the model that tested analysts' use. The tests of the fixes are the last five of `tests/client/test_ibis.py`.
 
 ## ANA4
 
@@ -16,8 +16,10 @@ Found by the model that tested analysts' use. The tests of the fixes are the las
 - Undone: a zoned column was registered with nanoseconds if a value had some. The model that tested that found two silent faults, which are worse than the refusal.
   Outside UTC, one added nanosecond moved a naive literal by five hours (FXV2), and `insert` cut the nanoseconds of a filtered frame (FXV1).
 - Rejected: the frame's unit. It would change the types of the tables that programs create now from pandas 2, whose default is `ns`.
-- Now: the refusal names the column and the remedy, `pyarrow.table(frame)`. It also covers a column of objects, which was cut silently (FXV3, by the same model).
+- Now: the refusal names the column and the remedy, a schema for `ibis.memtable`. It also covers a column of objects, which was cut silently (FXV3, by the same model).
   The model that tested that found lists, structs and categories still cut (FXX3). They are refused too. A `Timedelta` in a column of objects, a lead of that model, was not examined.
+  The next tester found that this check converted Arrow-backed columns to Python, which was 14 to 24 times slower and could fail (FXZ1 to FXZ3), refused categories with a right schema (FXZ4), and missed maps and tuples (FXZ5).
+  Its remedies were incomplete too: `pyarrow.table(frame)` cuts a list's nanoseconds (FXZ8), and the schema of `create_table` comes too late (FXZ6). Arrow-backed columns are now skipped, and the message has the one remedy that works for all.
 
 ## ANA5, open
 

@@ -13,6 +13,8 @@ Each is a case that a fix does not cover. The linked note has the finder, the ca
 | [UPG7](restore-and-backup-forgot-later-decisions.md), [OPR3](one-refusal-hid-another.md) | A backup's plain refresh adds a correction that no day column shows, or both deliveries of a later day | the same |
 | [FXQ6, FXQ8](restore-and-backup-forgot-later-decisions.md) | An integer event time separates no hours. A slow clock makes a new catalog a copy | the same |
 | [RVW2](one-refusal-hid-another.md) | A backup's plain refresh asks about a new day between the days of a part | the same |
+| [FXY1 to FXY3](accept-answered-unasked-questions.md) | An earlier client ends the questions of a restored table in a backup. A second restore loses a day column. An archived source hides an overlap | `test_table_upkeep_issues.py` |
+| [FXZ7](shell-statement-starts-after-ctrl-c.md) | Behind a long paste, Ctrl-] consumes the next Ctrl-C | `test_shell_issues.py` |
 | [FXW6](accept-answered-unasked-questions.md) | The interval in which a change fails a restore grows with the number of later versions | the same |
 | [Load dates](load-date-directory-hid-a-redelivery.md) | Without `--day-column`, `ds=` hides a redelivery | the same |
 | [FXI4](load-hour-beside-a-year-hides-a-redelivery.md) | After `--day-column date`, the next `hour=` of a day with deleted rows needs a decision | the same |

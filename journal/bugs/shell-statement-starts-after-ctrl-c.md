@@ -14,3 +14,5 @@ rustyline also drops its buffer at Ctrl-C, and so the start of what was typed ne
 one unbound key. While the editor reads ahead, both keys now end the line normally, and a flag marks it as interrupted.
 Ctrl-X consumed a later Ctrl-C in the same way (FXX4, by the model that tested these fixes), so that sequence is bound too.
 The test is `test_ctrl_c_after_a_prefix_key_discards_a_long_paste`.
+
+**Open (FXZ7, by the model that tested that).** Ctrl-], Ctrl-V and a partial escape sequence read their next key past all bindings. Only the second pseudo-terminal would cover every such key.

@@ -383,10 +383,11 @@ def test_frame_with_nanoseconds_is_refused_with_a_remedy_that_keeps_them(backend
     frame, table_name = pandas.DataFrame({"ts": times[name]}), f"{name}_nanosecond_ticks"
     table = backend.create_table(table_name, pa.table(pandas.DataFrame({"ts": [TIMESTAMP]})))
     for source in [frame, ibis.memtable(frame).filter(ibis._.ts.notnull())]:
-        with pytest.raises(ibis.common.exceptions.IbisInputError, match=r"has nanoseconds.*pyarrow\.table"):
+        with pytest.raises(ibis.common.exceptions.IbisInputError, match=r"has nanoseconds.*memtable"):
             backend.insert(table_name, source)
 
-    backend.insert(table_name, pa.table(frame.assign(ts=pandas.to_datetime(frame.ts, utc=True))))
+    type_name = "timestamp(9)" if name == "naive" else "timestamp('UTC', 9)"
+    backend.insert(table_name, ibis.memtable(frame, schema={"ts": type_name}))
 
     assert table.ts.to_list() == [TIMESTAMP] * 3
 
@@ -408,3 +409,21 @@ def test_nested_nanoseconds_of_a_frame_need_a_schema(backend, value, type_name, 
         (TIMESTAMP.value,),
         (None,),
     ]
+
+
+@pytest.mark.parametrize(
+    ("value", "type_name"),
+    [({"a": TIMESTAMP}, "map<string, timestamp('UTC')>"), ((1, TIMESTAMP), "struct<n: int64, time: timestamp('UTC')>")],
+    ids=["map", "tuple"],
+)
+def test_nanoseconds_are_refused_for_a_declared_type_without_them(backend, value, type_name):
+    with pytest.raises(ibis.common.exceptions.IbisInputError, match="has nanoseconds"):
+        backend.execute(ibis.memtable(pandas.DataFrame({"ts": [value]}), schema={"ts": type_name}))
+
+
+def test_arrow_backed_times_are_not_converted_to_python(backend):
+    """Python has no year 294,247."""
+    times = pa.array([[2**63 - 1]], pa.list_(pa.timestamp("us", "UTC")))
+    frame = pa.table({"times": times, "day": pa.array([0], pa.date32())}).to_pandas(types_mapper=pandas.ArrowDtype)
+    rows = ibis.memtable(frame, schema={"times": "array<timestamp('UTC', 6)>", "day": "timestamp"})
+    assert backend.execute(rows.count()) == 1

@@ -1,12 +1,16 @@
 """Known issues: files whose records lack what would tell a harmless case from a harmful one."""
 
+import re
 import signal
+from dataclasses import replace
 from datetime import datetime
 from uuid import uuid4
 
+import pyarrow
 import pytest
 
 from harness.cloud import start_cloud
+from harness.objects import get_root_key, list_paths, read_object, write_object
 from harness.process import CommandError, run_coldq
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
@@ -17,7 +21,7 @@ from tests.support.old_catalogs import OldCatalog, read_objects
 from tests.support.optimized_tables import Table
 from tests.support.parquet_files import encode_file
 from tests.tables.test_ambiguous_days import HOUR_DIRECTORIES
-from tests.tables.test_restored_backups import copy_catalog
+from tests.tables.test_restored_backups import copy_catalog, restore_table
 
 
 @pytest.mark.xfail(strict=True, raises=CommandError, reason="fastparquet gives a categorical the same index")
@@ -263,3 +267,71 @@ def test_interval_in_which_a_change_fails_a_restore_does_not_grow_with_the_versi
     arguments = ["table", "restore", "t", "--dataset-version", number]
     run_proxied_command(table.cloud, record_request, *arguments).check_returncode()
     assert len(record_paths) < version_count / 2
+
+
+def commit_like_previous_release(table):
+    """Commits a view, and removes Protobuf fields 12 to 14 from its version record, as 75d8752 does."""
+    cloud, root_key = table.cloud, get_root_key(table.cloud)
+    earlier_paths = set(list_paths(cloud, "catalog/versions/1"))
+    table.run_sql("CREATE VIEW v AS SELECT 1")
+    (path,) = set(list_paths(cloud, "catalog/versions/1")) - earlier_paths
+    record, root_url = read_object(cloud, path), f"s3://{cloud.bucket}/{root_key}catalog/"
+    message = pyarrow.input_stream(pyarrow.py_buffer(record[4:]), compression="zstd").read()
+    message, _ = message.split(bytes([12 << 3 | 2, len(root_url)]) + root_url.encode())
+    write_object(cloud, path, record[:4] + pyarrow.compress(message, "zstd", asbytes=True))
+    # The heads and `latest` would describe the unedited record.
+    for path in [*list_paths(cloud, "catalog/versions/0-"), "catalog/latest"]:
+        table.client.delete_object(Bucket=cloud.bucket, Key=root_key + path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="75d8752 drops `copied_table_names` when it commits")
+def test_restored_table_of_a_backup_keeps_an_overwritten_source_after_a_commit_of_the_previous_release(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1])
+    table.add_files()
+    number = int(table.optimize_files().stdout)
+    table.put_file("day=1/a.parquet", id=[2])
+    table.refresh_files()
+    backup = copy_catalog(table)
+    restore_table(backup, number)
+    commit_like_previous_release(backup)
+    backup.cloud.run_command("table", "refresh", "t", "--missing-files=fail", check=False)
+    assert backup.run_sql("SELECT id FROM t") == ["1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored table counts as a removed replacement")
+def test_second_restore_of_a_removed_table_keeps_the_day_column_that_was_stored_after_the_first(cloud):
+    table, times = Table(cloud), [datetime(2026, 1, 5)] * 2
+    table.put_file("date=2026-01-06/a.parquet", id=[1, 2], ts=times)
+    table.add_files()
+    table.run_sql("DELETE FROM t WHERE id = 1")
+    number = int(table.refresh_files().stdout)
+    table.cloud.run_command("table", "remove", "t")
+    restore_table(table, number)
+    table.refresh_files("--day-column", "ts")
+    table.cloud.run_command("table", "remove", "t")
+    restore_table(table, number)
+    table.put_file("date=2026-01-08/a.parquet", id=[1, 2, 3], ts=times + times[:1])
+    table.cloud.run_command("table", "refresh", "t", check=False)
+    assert table.run_sql("SELECT id FROM t") == ["2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an archived source skips the overlap check")
+def test_refusal_of_an_overwritten_source_beside_an_archived_one_names_the_inserted_rows_that_it_overlaps(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/a.parquet", id=[1])
+    table.put_file("day=1/b.parquet", id=[2])
+    table.add_files()
+    table.run_sql("INSERT INTO t BY NAME SELECT 4 AS id, 1 AS day")
+    table.optimize_files()
+    backup = copy_catalog(table)
+    table.put_file("day=1/a.parquet", id=[1, 4])
+
+    def report_archived_source(request, _):
+        response = forward_request(request)
+        if "list-type" not in request.target:
+            return response
+        return replace(response, body=re.sub(rb"(/b\.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body))
+
+    error = run_proxied_command(backup.cloud, report_archived_source, "table", "refresh", "t").stderr
+    assert "--accept" not in error or "a.parquet` may have replaced rows" in error, error

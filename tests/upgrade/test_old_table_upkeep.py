@@ -311,10 +311,11 @@ SCENARIOS = {
 
 
 @pytest.mark.parametrize("name", SCENARIOS)
-def test_scenario(load_catalog, name):
+@pytest.mark.parametrize("is_backup", [False, True], ids=["original", "backup"])
+def test_scenario(load_catalog, name, is_backup):
     suffix, *steps = SCENARIOS[name]
     catalog = load_catalog(f"version-{suffix}")
     # The refresh of a backup asks about this scenario's overwritten sources.
-    catalog.is_backup = name != "column_that_no_file_has_any_more"
+    catalog.is_backup = is_backup and name != "column_that_no_file_has_any_more"
     for run_step, *arguments in steps:
         run_step(catalog, *arguments)

@@ -104,10 +104,11 @@ def test_user_who_may_not_write_the_catalog_reads_tables_results_and_history(loa
         ),
     ],
 )
-def test_change_that_the_old_release_did_not_see(load_catalog, catalog_format, name, decision, expected_ids):
+@pytest.mark.parametrize("is_backup", [False, True], ids=["original", "backup"])
+def test_change_that_the_old_release_did_not_see(load_catalog, catalog_format, name, decision, expected_ids, is_backup):
     catalog = load_catalog(f"version-{catalog_format}-ticks")
     # The refresh of a backup asks about an overwritten source, as the next test shows.
-    catalog.is_backup = name != "overwritten_unseen"
+    catalog.is_backup = is_backup and name != "overwritten_unseen"
     if decision:
         process = catalog.run_table_command("refresh", name, check=False)
         assert process.returncode == 1 and FIRST_PATH in process.stderr

@@ -50,22 +50,27 @@ def check_timestamp_literals(expression: ibis.Expr) -> None:
 
 def has_nanoseconds(value: Any, dtype: DataType) -> bool:
     """Returns true if `value` has a timestamp with nanoseconds, at a position where `dtype` has none."""
+    if isinstance(value, pandas.Timestamp):
+        return value.nanosecond > 0 and getattr(dtype, "scale", None) != 9
+    if not (dtype.is_nested() and pandas.api.types.is_list_like(value)):
+        return False
     if dtype.is_struct():
-        fields = dtype.fields.items() if isinstance(value, Mapping) else []
-        return any(has_nanoseconds(value.get(name), field_type) for name, field_type in fields)
-    if dtype.is_array():
-        elements = value if pandas.api.types.is_list_like(value) else []
-        return any(has_nanoseconds(element, dtype.value_type) for element in elements)
-    return isinstance(value, pandas.Timestamp) and value.nanosecond > 0 and dtype.is_timestamp() and dtype.scale != 9
+        fields = map(value.get, dtype.names) if isinstance(value, Mapping) else value
+        return any(map(has_nanoseconds, fields, dtype.types))
+    if dtype.is_map():
+        entries = value.items() if isinstance(value, Mapping) else value
+        return any(any(map(has_nanoseconds, entry, [dtype.key_type, dtype.value_type])) for entry in entries)
+    return any(has_nanoseconds(element, dtype.value_type) for element in value)
 
 
 def column_has_nanoseconds(column: pandas.Series, dtype: DataType) -> bool:
-    if pandas.api.types.is_datetime64_any_dtype(column):
-        return dtype.is_timestamp() and dtype.scale != 9 and bool(column.dt.nanosecond.gt(0).any())
+    """An Arrow-backed column is not checked, because its cast fails instead of cutting."""
     if isinstance(column.dtype, pandas.CategoricalDtype):
-        # Ibis takes each categorical column for text.
-        return any(isinstance(value, pandas.Timestamp) and value.nanosecond for value in column.unique())
-    return "timestamp" in str(dtype) and any(has_nanoseconds(value, dtype) for value in column)
+        return any(has_nanoseconds(value, dtype) for value in column.unique())
+    if pandas.api.types.is_object_dtype(column):
+        return "timestamp" in str(dtype) and any(has_nanoseconds(value, dtype) for value in column)
+    is_numpy_timestamp = column.dtype.kind == "M" and not isinstance(column.dtype, pandas.ArrowDtype)
+    return is_numpy_timestamp and dtype.is_timestamp() and dtype.scale != 9 and bool(column.dt.nanosecond.gt(0).any())
 
 
 def check_frame_timestamps(table: ops.InMemoryTable) -> None:
@@ -77,6 +82,5 @@ def check_frame_timestamps(table: ops.InMemoryTable) -> None:
         if name in frame and column_has_nanoseconds(frame[name], dtype):
             raise IbisInputError(
                 f"column {name!r} has nanoseconds, but Ibis gives the timestamps of a pandas frame microseconds; "
-                "pass pyarrow.table(frame), after pandas.to_datetime(column, utc=True) for a column of objects or "
-                "categories. A nested column needs a schema with timestamp('UTC', 9)"
+                "pass ibis.memtable(frame, schema=...) with the type timestamp('UTC', 9), or timestamp(9) if naive"
             )
