@@ -11,6 +11,24 @@ All but the baseline's timing ran at e368daee. [Some were repeated](#repeated-af
   That record did not check costs, the bounds on invocations, wrong clocks, or the times of cancellation and cleanup.
 - Of the 122 scripts of the bugs found at 75d8752, 116 pass. Four run the [earlier backup commands](bugs/documented-backup-fails-beside-writes.md). K1 is open, and so is [LIM15](bugs/throttled-scans-keep-small-requests.md).
 
+## Repeated after the later fixes
+
+| Check | Build | Result |
+|---|---|---|
+| `checks.promises` as above, beside a build and the bugs' scripts, at load averages of up to about 500 on 32 cores | 7272bf02 | **Failed.** No wrong answer, but 10 of 2,016 queries failed, with 9 violations: 3 of deadlines, 4 unknown outcomes outside a failover, 1 of the cost limit and 1 of the success rate |
+| The same without that load | 388fd7be | Passed: 2,016 queries, no failure and no violation |
+| An independent record under the four profiles, with node failures | 15c43126 | No violation in 893 checked answers and 333 confirmed writes |
+| `checks.deliveries --sequences 1000 --steps 6`; `checks.tables --sequences 200` | 7272bf02 | Passed |
+| The 122 scripts, under that load | 7272bf02 | 115 pass. The same six fail, and the control of `launcher_leaves_next_phase_under_throttling.py` timed out |
+
+Starved stand-ins are the likely cause of the first row's failures, but they were not traced one by one.
+
+Two checkers failed with more steps, and both were wrong. In seed 30 of `checks.deliveries`, the operator deleted a day and accepted none of its files, because the corrected one had no valid row. It now accepts the others, as the manual says.
+[The model of tables](bugs/one-refusal-hid-another.md) forgot a promoted bitmap.
+
+In one run of the tests on a shared machine, an index node and a launcher of `test_join_without_a_key_leaves_the_disk_to_a_later_sort` got SIGKILL at the same moment.
+The kernel logged no lack of memory, and no code that signals a stale process ID was found in the launcher or the harness. The sender is unknown.
+
 ## What the fixes cost
 
 32 cores, 16 for each layout, `python -m benchmarks run --profile standard --seed 6113 --runs 1`, in alternating rounds. Every answer equalled DuckDB's. [Many machines](limits-on-240-machines.md#did-the-fixes-cost-speed) have their own figures.
@@ -45,4 +63,4 @@ That was left, because changed estimates [caused quadratic plans](bugs/estimates
 ## What the round showed
 
 In the last part, the testers of the fixes found regressions in each area: types, joins, clocks, the index and restores.
-Many came from a new guess, such as an estimate of pairs, a third clock, or a count of conversions. Deleting the guess was the repair that held. The last repairs of the CSV sample and of `table promote` met no tester.
+Many came from a new guess, such as an estimate of pairs, a third clock, or a count of conversions. Deleting the guess was the repair that held. The later fixes showed the same: each of six testers of them found at least one regression. The last change of Ibis's check for nanoseconds met no tester.
